@@ -72,6 +72,10 @@ Leaving out rule 7 alone changed little (909 orders). It is kept since it is the
 - `a_leader_keeps_its_place_under_load_among_disks_that_are_about_as_slow` failed before rule 4, and passed with it. The cause was not traced. By reading, its first slow sync comes within a few milliseconds of counting as a hang.
 - Sequence numbers on packets would tell a loss exactly. They were not built: a receiver also drops requests on purpose, so the timer would have to stay.
 
+### Beside epochs
+A leader has a second queue of new events, for [the next epoch](epochs.md). They stay apart. That one holds every event for up to 6 ms, before its name is looked up. This one holds only events that are known to be new, so that repeats are answered while a leader is behind.
+One queue would either look each name up twice, or put repeats behind the backlog. By reading, an event passes them in that order, and one that has waited here waits for no further epoch.
+
 ## A zone is cut off
 In the scorecard's row 5, an add waited 1 s and a checkout 5 s, since nothing ended what a lost gateway had taken. The generator, which stands in for the balancer, now probes each gateway's admin port as HAProxy does.
 After 200 ms with no answer to a probe or a request, it closes that gateway's connections, and the clients try again. It resends nothing itself.

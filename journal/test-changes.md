@@ -1638,3 +1638,12 @@ No second reader has checked these two.
 | --- | --- |
 | `verify/upgrade/standard` gives the new compiler today's Quillmart, with `live` | The old one's text, the traffic and the faults are the same. The run now has that edit too, as a user's upgrade would |
 | The body of `a_stall_of_a_disk_that_all_replicas_share_…` is a function that takes the stall's start | That test passes zero. The other starts are [bug 2390](bugs/2390-shared-stall-moves-the-leader.md) |
+
+## After surges were shed evenly
+These are in `sim-tests/tests/overload.rs`. No seed or workload has changed. The first two were looser for a while, as a table above says. **Nobody else has checked these entries yet.**
+
+| Test | Change since `49f1eb608` | Why it is as strict |
+| --- | --- | --- |
+| `the_followers_of_a_slow_leader_do_not_multiply_its_load` | The planted bug must more than double the resends of the slow shard's own replicas while it is slow, and must raise those of the whole run. It had to raise the latter by half | Sends to a silent receiver now back off, so the bug moves the total by under half: 827 and 1,134 at seed 98, and 788 and 1,075 at 122. The new count is of the nodes that have the bug: 7 and 67, and 12 and 75. Followers that resent half as much as the planted ones would fail it |
+| `a_surge_of_chat_leaves_most_of_each_kind_of_request` | None | It fell to 68% and was expected to fail, until [its cause](bugs/92-surge-starves-some-requests.md#a-further-case) was fixed |
+| `a_surge_of_seats_leaves_most_of_its_capacity` | It is no longer expected to fail, and its seeds together must keep 80%, not 55% | It asks more |
