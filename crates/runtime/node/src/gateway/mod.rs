@@ -398,8 +398,7 @@ impl Gateway {
     fn evict(&mut self, env: &mut Env, caller: &mut Caller) {
         let mut oldest_first = Vec::from_iter(self.tasks.iter().map(|(&id, (_, task))| (task.arrived, id, &**task)));
         oldest_first.sort_unstable_by_key(|&(arrived, id, _)| (arrived, id));
-        // Of the requests at each stage, the more numerous go first. Otherwise a long queue, or a crowd that has been told
-        // to wait, would push out the few that a shard is working on.
+        // The stage with more requests goes first, or those that wait would push out the few that a shard is working on.
         let mut stages = [0; 3];
         oldest_first.iter().for_each(|(.., task)| stages[task.stage(caller) as usize] += 1);
         // A request is blamed for what its key will still hold when its turn comes, and so not for later requests. That
