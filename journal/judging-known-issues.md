@@ -103,7 +103,7 @@ Only the two fixes were built. The rest was judged on paper, against the code an
 | [1720](bugs/1720-snapshot-waits-for-each-slow-sync.md#falling-behind-again) | Fixed, which leaves 45 rows. A window in bytes was not enough: the old one overflowed the link's queue. |
 | HTTPS and a fast clock | [Fixed](clocks.md#certificates-while-a-replica-is-away), where the clock had been outvoted. |
 | `Retry-After` | Open. A follower can learn of the pause only by a new message or a stored type. |
-| [1724](bugs/1724-slow-failure-counts-as-a-hang.md) | Open. The fix above breaks P309, which allows a service that is down 64 retries in flight after early answers. Calls that hang for 30 s then get 128 attempts a minute, and P292 asks for one each. Both tests have more such calls than the places can reach, and a good call looks like a bad one until it is tried. So this may be a true limit, which an independent reader has yet to check. |
+| [1724](bugs/1724-slow-failure-counts-as-a-hang.md) | Open. The fix above breaks P309, which allows a service that is down 64 retries in flight after early answers. Calls that hang for 30 s then get 128 attempts a minute, and P292 asks for one each. Both tests have more such calls than the places can reach, and a good call looks like a bad one until it is tried. An independent reader found that [only this part is a limit](testers-reading.md#are-they-limits), so the row stays. |
 | `status` | Open. Its test needs pings on idle links, which would change the timing of every simulated run, and the traffic of large clusters. |
 | [1602](bugs/1602-recut-hides-a-forgotten-take.md) | Open. Its test needs the split to succeed, so a refusal cannot pass it. An heir that listed the take without asking its siblings could let an operator release units that are sold. |
 | [248](bugs/248-pipelined-requests-pass-the-deadline.md) | Open. Noting when bytes came would pass the test, but the view would still get its 503 only after the checkout. To close the row, a checkout that would have succeeded must be told 504. |

@@ -1608,7 +1608,7 @@ The verdicts rest on the diff, with the unit tests inside source files. A † ma
 | `every_command_of_the_recipes_…` fills a key with records; `round_trips` also pages; `storefront` also waits for a stream | As strict | The recipe still expects 413 for the 1,001st element, and nothing was taken out |
 | The agent's fixture `recut` commits every open recut; the drivers' rig takes a `memory`; `cluster`'s test of hubs adds a case † | As strict | No assertion or default changed |
 | `verify/overloads` and `verify/upgrade/standard` take `live` off Quillmart's view † | As strict | Both compilers get the text that they had before |
-| `a_probation_asks_every_witness_several_times_…` demands 13 to 15 questions, where it demanded 4 to 7, and is renamed | Stricter for old disks, looser for traffic | It was new, and asserted [bug 2380](bugs/2380-probation-ends-before-a-witness-is-dialed.md). This reader made the change, and nobody else has checked it |
+| `a_probation_asks_every_witness_several_times_…` demands 13 to 15 questions, where it demanded 4 to 7, and is renamed | Stricter for old disks, looser for traffic | It was new, and asserted [bug 2380](bugs/2380-probation-ends-before-a-witness-is-dialed.md). This reader made the change, and [another](#a-second-readers-verdicts) has checked it |
 
 ### The oracle and fast clocks
 The rule "no call is abandoned" lets a call be reported early by as much as a reachable clock has jumped, if fewer than two healthy clocks are reachable. It allows nothing for a clock that runs fast.
@@ -1624,7 +1624,7 @@ A world whose jumps add up to half of the tolerance no longer counts as true. No
 
 ## With the fixes of 1720 and K85
 
-No independent reader has checked these yet.
+[A second reader's verdicts](#a-second-readers-verdicts) are below.
 
 | Test | What changed | Why it is as strict |
 | --- | --- | --- |
@@ -1632,7 +1632,7 @@ No independent reader has checked these yet.
 | `a_leaders_fast_clock_fails_no_…` and `a_member_whose_syncs_take_seconds_…` | They are no longer expected to fail | Their bodies are the same |
 
 ## After epochs were forced on
-No second reader has checked these two.
+[A second reader's verdicts](#a-second-readers-verdicts) are below.
 
 | Change | Why it is as strict |
 | --- | --- |
@@ -1640,10 +1640,26 @@ No second reader has checked these two.
 | The body of `a_stall_of_a_disk_that_all_replicas_share_…` is a function that takes the stall's start | That test passes zero. The other starts are [bug 2390](bugs/2390-shared-stall-moves-the-leader.md) |
 
 ## After surges were shed evenly
-These are in `sim-tests/tests/overload.rs`. No seed or workload has changed. The first two were looser for a while, as a table above says. **Nobody else has checked these entries yet.**
+These are in `sim-tests/tests/overload.rs`. No seed or workload has changed. The first two were looser for a while, as a table above says. [A second reader's verdicts](#a-second-readers-verdicts) are below.
 
 | Test | Change since `49f1eb608` | Why it is as strict |
 | --- | --- | --- |
 | `the_followers_of_a_slow_leader_do_not_multiply_its_load` | The planted bug must more than double the resends of the slow shard's own replicas while it is slow, and must raise those of the whole run. It had to raise the latter by half | Sends to a silent receiver now back off, so the bug moves the total by under half: 827 and 1,134 at seed 98, and 788 and 1,075 at 122. The new count is of the nodes that have the bug: 7 and 67, and 12 and 75. Followers that resent half as much as the planted ones would fail it |
 | `a_surge_of_chat_leaves_most_of_each_kind_of_request` | None | It fell to 68% and was expected to fail, until [its cause](bugs/92-surge-starves-some-requests.md#a-further-case) was fixed |
 | `a_surge_of_seats_leaves_most_of_its_capacity` | It is no longer expected to fail, and its seeds together must keep 80%, not 55% | It asks more |
+
+## A second reader's verdicts
+This reader wrote none of these changes, read the diff of every test from `0c70b476a` to `79b6cce0e`, and ran none. Each verdict is against `49f1eb608`. A † marks a change that no account had. No seed was dropped.
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| `the_followers_of_a_slow_leader_…`. **Changed after it failed** | **A little looser** | The new count is the better one, since it is of the nodes that have the bug. But by its author's figures it passes until 40% of the bug's resends are back. The old test failed at about a third, when the bug [doubled the total](bugs/46-slow-shard-stays-down.md). `4 * sound < planted` holds at both seeds, and would fail at a sixth |
+| `verify/upgrade/standard` | As strict, of another case | Its traffic, faults and checks are the same. But the upgrade now comes with an edit, where the changelog says to run the unchanged program first. This script no longer tests that |
+| `a_replica_asks_every_witness_…`, once `a_probation_asks_every_witness_…` | As strict, and the old test was wrong | It is newer than the release, which also asked in every round. Its range is narrower, and its bound on traffic after the probation is the same |
+| `certificates_are_checked_at_the_right_time_…` | Stricter, and the old test was wrong | It demanded the wrong time. Two new tests have what it stood for, that the later of two clocks counts |
+| `a_leaders_fast_clock_…` and `a_member_whose_syncs_…` | Stricter | Their bodies are the same, and they must now pass |
+| `a_surge_of_seats_leaves_most_of_its_capacity` | Stricter | Each seed must meet the target, and all must keep 80%. It judges only the total: the same fix halves the rate of confirmations, which a new expected failure records |
+| `a_surge_of_chat_…` | The same | It is the release's test again |
+| `a_stall_of_a_disk_that_all_replicas_share_…` | As strict | Its start, length and assertion are the same. It passes only by its phase, as bug 2390 says |
+| `pages.calm` of `emit-tests` also replies with `keys` † | As strict | It is newer than the release, and the checker rejects the old text. The test still asserts the same `items` |
+| `Bug::WindowsShedApart` is left out of `every_bug_planted_…` † | As strict | It is new. But no test plants it: only a comment says that `a_surge_is_shed_evenly_…` would fail |

@@ -7,12 +7,12 @@ A reader who wrote none of it attacked these changes on paper. Only the fixes we
 | --- | --- | --- |
 | [2380](bugs/2380-probation-ends-before-a-witness-is-dialed.md) | Among many nodes, a replica with an old disk could serve although a reachable node remembered more | Fixed, and not measured at that size |
 | [2381](bugs/2381-log-thread-ends-at-a-revived-lease.md) | A race of nanoseconds could end the log's thread with no error | Fixed, with no test |
-| [Pages](pages.md) | Made-up cursors reveal, by bisection, the fields of an element that a reply omits | Fixed: the checker rejects such a reply |
+| [Pages](pages.md) | Made-up cursors reveal, by bisection, the fields of an element that a reply omits | The checker rejects such a reply, [unless another shows them](bugs/2400-one-reply-excuses-the-others.md) |
 
 ## Promises that are weaker
 - **P64.** Among over 64 peers beyond a cell, hubs that hang are bypassed after 1.6 s and not 0.6 s, for all but 8 peers. That is past the 0.9 s after which a gateway refuses a write, so it costs 503s, and no right answer. P500 states it.
 - **P205** says that work which cannot begin within 0.9 s gets 503. A request now first waits for up to 1.5 s if its shard is a new heir, so that a switch refuses nothing. No document said so; the manual and P205 now do.
-- **P292** now assumes at most about 100,000 waiting calls at a leader, where it named an open bug. The behaviour is the same. [The argument](judging-known-issues.md#true-limits) was not checked here.
+- **P292** now assumes at most about 100,000 waiting calls at a leader, where it named an open bug. The behaviour is the same. [The argument](judging-known-issues.md#true-limits) is [checked below](#are-they-limits).
 - No promise had it, but a release build no longer decodes a Raft entry whose checksum is its leader's. A leader that encoded wrongly would now stop its followers.
 
 `docs/guarantees.md` only gained lines.
@@ -43,3 +43,34 @@ A reader who wrote none of it attacked these changes on paper. Only the fixes we
 ## Left as they are
 - A webhook's file that is read in the middle of a write can have the start of a secret, which then counts for up to a second. Replace the file by renaming.
 - A gateway that suspects it is cut off pings four shards at a time. If a dozen in a row are down, and its requests need only those, it calls itself cut off until it reaches another.
+
+## A second reading
+Another reader, who wrote none of it, attacked the code between `0c70b476a` and `79b6cce0e`, and the fix of 2370. Nothing was compiled or run. It found one leak, [2400](bugs/2400-one-reply-excuses-the-others.md), and no loss, wrong answer, crash or hang.
+
+### Attacks that failed
+| Part | Attack | What stops it |
+| --- | --- | --- |
+| [2370](bugs/2370-new-leader-queues-first-calls-as-retries.md) | An inherited call gets no connection, is noted as unsent, and loses its doubt | Doubt is cleared only after an attempt that was not in doubt, and an inherited one always is. That note's id includes the term. `may_be_unsent` decides only order, pauses, abandonment and suspension |
+| | It is sent with no round of the clocks | Only `Attempt::First` skips that |
+| Shedding | Two overloaded windows wait for each other | A turn takes no credit, and is taken once. Every entry expires |
+| | An entry in the other queue outlives a cancellation, a recut or `hurry` | It leaves once, by `is_queued`. A stale one can only offer its sub-request again |
+| | A request is refused after a part of it was sent | Expiry asks `was_sent` of the whole RPC, as in its own queue |
+| | A shard has no groups, or is new | `checked_rem` gives no window. Demands grow with the layout |
+| Eviction | A waiting request that has written is told 503 | Only the order of victims changed, and all leave by `give_up` |
+| Raft's window | Freed slots send without end, or to a follower that needs a snapshot | A tick sends at most 16 messages, and checks the state before each |
+| Outvoted clocks | The correction lets an expired certificate pass | With one wrong clock, either this one is right and has no lead, or its peer is right and the later counts. Nothing but certificates reads that time |
+| Cursors | A filter, a projection or a function hides a field | What the checker cannot follow counts as not shown |
+
+### Left as they are
+- A request can wait 0.9 s for its turn, and 0.9 s more in its own queue. P205 says 0.9 s in all.
+- A new gateway, or one that meets a new shard, takes the usual demand to be zero, and learns none while the other side is overloaded. Over 40 requests a second then count as a surge.
+- Silence shrinks a window too. So while the only leader of a coordinated tier is being replaced, a surge of requests for its replicas waits in the dead leader's queue, and can get 503.
+- Raft's limit of 24 MiB is reckoned from the log's mean entry, so a run of large entries passes it. The smaller messages have not been measured on real processes.
+- A projection of `page(all, none, n)` is rejected, although no client chooses that cursor.
+
+### Are they limits?
+**[1724](bugs/1724-slow-failure-counts-as-a-hang.md) is one only in part.** With 64 places and attempts of 30 s, P309 allows 128 a minute. A good call looks like a bad one until it is tried, and shorter attempts only move the number. So P292 and P309 do contradict each other, and both tests are of that case.
+But P309 covers only workflows that have answered early, while their service is down. Here it answers the good calls. The 64 is also our own choice, which the manual does not state, and calls that hang get only 32 of them. So the row stays a bug.
+
+**The argument for P292's assumption holds:** any number may wait, and the rate of attempts is finite. The figure is ours, as its page says.
+But the assumption was not enough. P292 fails at some hundreds of calls that hang, and its row named no open bug. It now names 1724 and that case.
