@@ -12,7 +12,7 @@
 | The element's stored bytes | Nearly. But an element of 8 KB would pass the limit on a request's head, and end the paging for good. It also puts users' text in URLs and so in logs, which no erasure reaches. |
 | The shortest start of those bytes that is above the next element's | Chosen. It is as long as two neighbours are alike, which is at most 9 bytes if they begin with different times. It is compared and never decoded, so any hexadecimal is safe. It serves for both directions. |
 
-A client that makes up cursors can find every byte of an element by bisection. So the checker requires that some reply show all of a page's items, whole. That is [not enough](bugs/2400-one-reply-excuses-the-others.md).
+A client that makes up cursors can find every byte of an element by bisection. So the checker requires that every answer after a page show all of its items, whole. That is [not enough](bugs/2400-one-reply-excuses-the-others.md).
 
 | Another cure for that leak | Why not |
 | --- | --- |

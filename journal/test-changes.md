@@ -1663,3 +1663,5 @@ This reader wrote none of these changes, read the diff of every test from `0c70b
 | `a_stall_of_a_disk_that_all_replicas_share_…` | As strict | Its start, length and assertion are the same. It passes only by its phase, as bug 2390 says |
 | `pages.calm` of `emit-tests` also replies with `keys` † | As strict | It is newer than the release, and the checker rejects the old text. The test still asserts the same `items` |
 | `Bug::WindowsShedApart` is left out of `every_bug_planted_…` † | As strict | It is new. But no test plants it: only a comment says that `a_surge_is_shed_evenly_…` would fail |
+
+The test of a slow leader's followers now asks for four times the resends, as that reading proposed.

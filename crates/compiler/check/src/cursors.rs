@@ -1,4 +1,4 @@
-//! A client that makes up cursors can find every byte of a page's elements by bisection. So a reply must show them whole.
+//! A client that makes up cursors can find every byte of a page's elements by bisection. So every answer must show them whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,36 +31,41 @@ impl Contents {
 #[derive(Default)]
 struct Replies {
     variables: BTreeMap<VarId, Contents>,
+    /// What the reply that is being judged has.
     shown: BTreeSet<Part>,
+    errors: Vec<Diagnostic>,
 }
 
 pub(crate) fn is_page(expr: &Expr) -> bool {
     matches!(expr.kind, ExprKind::Builtin(Builtin::Page | Builtin::PageAscending, _))
 }
 
-/// An error for each of a flow's `pages` whose elements no reply shows whole.
-pub(crate) fn errors<'p>(flow: &Flow, pages: impl Iterator<Item = &'p Expr>) -> Vec<Diagnostic> {
+/// An error for each answer that follows a `page`, and does not show its items whole.
+pub(crate) fn errors(flow: &Flow) -> Vec<Diagnostic> {
     let mut replies = Replies::default();
-    replies.follow(flow);
-    let error = |page: &Expr| {
-        Diagnostic::new("a reply must show every item of a page, whole", page.span, "")
-            .explain("A client can work out the items from the cursors, even those and the fields that a reply leaves out.")
-            .hint("reply with the page or its `items`. Filter before you page, and keep private fields in the values of a map")
-    };
-    pages.filter(|page| !replies.show_the_items_of(page)).map(error).collect()
+    replies.follow(flow, Vec::new());
+    replies.errors
 }
 
 impl Replies {
-    fn follow(&mut self, flow: &Flow) {
+    /// `pages` have been taken on the way to this flow. Any answer after one may depend on it.
+    fn follow<'p>(&mut self, flow: &'p Flow, mut pages: Vec<&'p Expr>) {
+        let within = |expr: &'p Expr| expr.subexpressions().filter(|it| is_page(it));
         for step in &flow.steps {
+            pages.extend(step.op.expressions().into_iter().flat_map(within));
             if let Op::Let { name, value } = &step.op {
                 self.bind(*name, value);
             }
-            step.arms.iter().for_each(|arm| self.follow(&arm.flow));
+            step.arms.iter().for_each(|arm| self.follow(&arm.flow, pages.clone()));
         }
-        if let End::Reply { body, .. } = &flow.end {
-            let contents = self.contents(body);
-            self.shown.extend(contents.has);
+        pages.extend(flow.end.expression().into_iter().flat_map(within));
+        self.shown = if let End::Reply { body, .. } = &flow.end { self.contents(body).has } else { BTreeSet::new() };
+        if let Some(page) = pages.into_iter().find(|page| !self.show_the_items_of(page)) {
+            let error = Diagnostic::new("a reply must show every item of a page, whole", page.span, "")
+                .also(flow.end.span(), "this answer does not")
+                .explain("A client can work out the items from the cursors, even what an answer leaves out.")
+                .hint("filter, and give any other answer, before you page. Keep private fields in the values of a map");
+            self.errors.push(error);
         }
     }
 

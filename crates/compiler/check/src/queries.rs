@@ -14,9 +14,8 @@ pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
             let error = Diagnostic::new("a live request must be a GET", request.span, "");
             errors.push(error.explain("A browser's `EventSource` sends no other."));
         }
-        let pages = pages(expressions(&request.flow.steps, &request.flow.end));
         let Some(effect) = request.flow.all_steps().into_iter().find(|step| !step.op.only_reads()) else {
-            errors.extend(cursors::errors(&request.flow, pages).into_iter().map(|it| it.in_flows(&request.uses)));
+            errors.extend(cursors::errors(&request.flow).into_iter().map(|it| it.in_flows(&request.uses)));
             continue;
         };
         if request.is_live {
@@ -25,6 +24,7 @@ pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
                     .also(request.span, "this is made again at every change");
             errors.push(error.in_flows(&request.uses));
         }
+        let pages = pages(expressions(&request.flow.steps, &request.flow.end));
         errors.extend(pages.map(|at| misplaced(at).also(effect.span, "this is no read").in_flows(&request.uses)));
     }
     errors.extend(pages(outside_requests(program)).map(misplaced));

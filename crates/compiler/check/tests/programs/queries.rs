@@ -32,7 +32,8 @@ fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
         "reply { users: found.items, more: found.next }",
         "reply [{ user, length: count(user.name) } for user in found.items]",
         "reply [{ a: user.name, b: user.private.mail, c: user.private.pin } for user in found.items]",
-        r#"if count(found.items) == 0 => error 404 "none" "" |> let list = found.items |> reply list"#,
+        "let list = found.items |> reply list",
+        r#"if id == "" => reply found.items |> reply found"#,
     ] {
         assert_eq!(with(steps), "", "{steps}");
     }
@@ -42,6 +43,8 @@ fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
         "reply [user for user in found.items if user.private.pin == 0]",
         "reply count(found.items)",
         "reply found.next",
+        r#"if id == "admin" => reply found |> reply found.next"#,
+        r#"if count(found.items) == 0 => error 404 "none" "" |> reply found"#,
     ] {
         assert_eq!(with(steps), "a reply must show every item of a page, whole", "{steps}");
     }
