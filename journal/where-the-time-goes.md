@@ -99,3 +99,12 @@ The second tier now has two threads on each machine, where one tier had four for
 | Resends multiply in an overload | They still have fixed delays and no budget |
 | A hop takes 8 ms on the median machine, and 20 to 60 on a slow one. A checkout has 20 | Its p99 cannot reach 400 ms while it meets a slow machine. Leaders leave one slow machine of three, and not two |
 | The kernel and the tunnel take about half of the CPU | Fewer packets |
+
+## With measured timeouts, and begun work first
+Since those runs, timeouts follow the round trip, resends have a budget, [begun workflows go first](admitting-workflows.md), [the pace follows a slow network](packets.md), and the second tier has epochs.
+All that was shown only in the simulator or on one computer, which has no tunnel, no stolen time and a tenth of the rate.
+
+**The questions:**
+1. On six machines, which layout is best: the default, three of each kind, one tier, or `hubs_within_cells`? Does it keep its limits while a machine stutters or a zone is cut off, and does stolen time behave like the stutter?
+2. On 30 machines as they come, do checkouts still collapse at 2,000,000 requests a second? What is the highest rate that passes, and where does the time go?
+3. Do 600 nodes still pass 250,000 a second in a flash sale, with 40 million carts?
