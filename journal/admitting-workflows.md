@@ -61,7 +61,7 @@ Each row is one run of seed 0, with 24 gateways, no slow machine, and half of th
 The scenario now has 12 gateways and nodes half as fast again, and is in `sim-tests/tests/large.rs`. There, with patient clients, a fixed timeout alone raised the resends from 2,351 to 22,137, and took orders from 930 a second to 623.
 Leaving out rule 7 alone changed little (909 orders). It is kept since it is the only limit where the slow shard is of another tier.
 
-**The price is paid by reads,** which keep about half of their rate in such a surge. **None of this has run on real machines.**
+**The price is paid by reads,** which keep about half of their rate in such a surge. [On 30 machines](where-the-time-goes.md#with-measured-timeouts-and-begun-work-first) the tier no longer collapses, but one very slow shard still can.
 
 ## What failed, and wrong guesses
 - **That credits could limit admission.** One workflow from each gateway was already too many, so the leader must count for itself.
@@ -124,4 +124,4 @@ At 1,000,000 requests a second, each of a machine's two loops of Cart took 8.5% 
 | 3, 3 and 3 | 5.7, 7.3, 7 | Over HTTP/1.1, which HAProxy speaks, gateways take half of the CPU and would fill first |
 | 3, 3 and 6 | 5.7, 7.3, 4 | Half as many packets again, where the kernel already takes half of the CPU |
 
-These are reasoned. One attempt to measure them met a host that was short of CPU, and shows nothing. So **the default is unchanged,** and three of each is advised for HTTP/2.
+These are reasoned. One attempt to measure them met a host that was short of CPU, and shows nothing. So **the default is unchanged.** We advised three of each for HTTP/2, but [on six machines](where-the-time-goes.md#six-machines) it was no better.

@@ -50,7 +50,7 @@ A shard's replicas still talk directly, so that no election depends on a hub.
 
 **The default still has four gateways on eight cores.** Two are cheaper at this rate. But at the target's 66,000 a second for each machine, its gateways' loops took 1.5 cores, and more when a zone is lost. `--nodes gateway=N` sets the number.
 
-None of this has been measured on real machines in this form. `breakdown` now gives each machine's packets.
+[On six machines](where-the-time-goes.md#six-machines), `hubs_within_cells` saved only a tenth of the packets. `breakdown` gives each machine's packets.
 
 ## Not done
 - **Bare acknowledgements** are a fifth of the packets. Linux sends one for every second full segment, and has no lasting option against that.

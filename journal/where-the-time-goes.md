@@ -108,3 +108,104 @@ All that was shown only in the simulator or on one computer, which has no tunnel
 1. On six machines, which layout is best: the default, three of each kind, one tier, or `hubs_within_cells`? Does it keep its limits while a machine stutters or a zone is cut off, and does stolen time behave like the stutter?
 2. On 30 machines as they come, do checkouts still collapse at 2,000,000 requests a second? What is the highest rate that passes, and where does the time go?
 3. Do 600 nodes still pass 250,000 a second in a flash sale, with 40 million carts?
+
+This is `61d550f4`, on machines as they came. Each row is one run, and its file has the commands. The limits are those for a slow network. **No checked history broke a promise.** One run, below, could not be checked.
+
+### Six machines
+Four were Zen 3 and two Zen 4. Each layout had 5 million carts of its own, and ran for 15 s after 8 s of warm-up, in this order. CPU is all that the machines used, with the tunnel.
+
+| Layout | Requests a second | Verdict | p99, ms: view, add, stock read, checkout | µs a request | Packets a request | The most that hosts took, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| [The default](../bench/results/six-default-at-400k.json): 2, 2 and 4 gateways | 400,000 | miss | 100, 126, 133, 459 | 66 | 1.21 | 39, 20 |
+| [3, 3 and 3](../bench/results/six-three-of-each-at-400k.json) | 400,000 | pass | 51, 74, 78, 295 | 73 | 1.22 | 13, 11 |
+| [One tier](../bench/results/six-one-tier-at-400k.json) | 400,000 | pass | 51, 68, 73, 251 | 73 | 1.21 | 16, 6 |
+| [`hubs_within_cells`](../bench/results/six-hubs-at-400k.json) | 400,000 | miss | 140, 167, 208, 684 | 73 | 1.09 | 20, 4 |
+| [One tier](../bench/results/six-one-tier-at-480k.json) | 480,000 | miss | 104, 148, 183, 799 | 61 | 1.03 | 47, 5 |
+| [3, 3 and 3](../bench/results/six-three-of-each-at-480k.json) | 480,000 | pass | 55, 80, 93, 383 | 66 | 1.13 | 12, 2 |
+| [The default](../bench/results/six-default-at-480k.json) | 480,000 | pass | 57, 82, 93, 307 | 62 | 1.06 | 13, 12 |
+
+**The verdict follows the hosts, and not the layout.** Of these runs, each in which a host took 20% or more missed, and every other passed. So the default stays.
+Three of each, [which we had advised](admitting-workflows.md#dividing-a-machines-cores), cost more CPU and gained nothing that these runs can show. Hubs saved a tenth of the packets, where one computer had shown two fifths.
+On quiet machines the peak is about 480,000, or 80,000 for each: stock reads were within 7 ms of their limit.
+
+**The stutter misses the scorecard's row 1.** With three of each at 220,000/s, [the p99s](../bench/results/six-stutter.json) were 60, 84, 96 and 299 ms, against [34, 48, 52 and 201](../bench/results/six-healthy.json) when healthy. That is up to 1.85 times, where 1.5 is allowed. Nothing failed, and the workload's limits held.
+
+**Stolen time behaves like the stutter, but is harsher.** Both get a replica marked as lagging, slow its cell's adds and everybody's stock reads, and cause no refusal.
+Stopped for half of the time, a machine made its cell's adds take 95 ms at p99, against 50 in the other cell. Losing 47% to its host, one made them take 170 against 60, at twice the rate and with one tier.
+The stutter spares the machine's kernel and tunnel, and strikes one machine of a cell. Hosts spare neither, and often strike two.
+
+### Thirty machines
+These were all Zen 4, with the default layout and 100 million carts. The data was on the machines' root disks, since 8 GiB is too little, so syncs are not those of the earlier runs.
+For the loads, the three middle columns are an add's p99 at the median generator, the 90% one and the worst. The generators' own machines were not sampled.
+
+| Phase | Took | Limit | Half had finished | 90% | The last | Own code; kernel and packets; taken by the host; disk; idle (the median server, %) | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Starting 270 nodes, until a generator saw them healthy | 18 s | | 11 s | 14 s | 18 s | Not sampled | Not traced |
+| Storing 100 million carts | 118 s | 46 s | 82 s | 115 s | 118 s | 27; 24; 13; 2; 30 | Slower machines. The last cell's hosts took 52%, 35% and 5% |
+| [500,000/s](../bench/results/thirty-measured-timeouts-at-500k.json): **miss,** by 2 ms in stock reads | All were answered | | 67 ms | 126 ms | 137 ms | 18; 29; 10; 2; 39 | Slower machines. Five cells had one that lost 20% or more |
+| [1,000,000/s](../bench/results/thirty-measured-timeouts-at-1000k.json): **miss** | 999,700/s were answered | | 106 ms | 506 ms | 1,368 ms | 20; 28; 13; 2; 34 | Slower machines: the slowest cell lost 46%, 37% and 25%. The very last was a generator that itself stalled, and had all the unanswered requests |
+| [2,000,000/s](../bench/results/thirty-measured-timeouts-at-2000k.json): **miss** | 1,967,000/s were answered | 7,000,000/s | 205 ms | 639 ms | No answer | 33; 32; 8; 1; 25 | Waiting for others: one cell's shards of Stock collapsed |
+
+| One request, ms | Limit | At 500,000/s: typical | The slowest 1% | At 1,000,000/s: typical | The slowest 1% | At 2,000,000/s: typical | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| View | 4 | 17 | 77 | 27 | 266 | 40 | No answer |
+| Add | 7 | 26 | 94 | 40 | 340 | 61 | No answer |
+| Stock read | | 29 | 102 | 45 | 375 | 90 | No answer |
+| Checkout, less the provider | 25 | 148 | 328 | 257 | 1,098 | 897 | No answer |
+
+| µs for each answered request | At 500,000/s | At 1,000,000/s | At 2,000,000/s |
+| --- | --- | --- | --- |
+| Loops of Cart; of Checkout with Stock | 28; 37 | 15; 20 | 10; 16 |
+| Gateways' loops, and hubs | 47 | 26 | 18 |
+| The tunnel, and other programs | 43 | 21 | 12 |
+| Logs, checkpoints, compactions and fetches | 19 | 10 | 10 |
+| Calls | 3 | 1 | 1 |
+| All, against a limit of 34 | 176 | 93 | 66 |
+| Packets that the median machine sent each second | 63,000 | 75,000 | 105,000 |
+
+**Better.** At 2,000,000/s, 2,899,000 checkouts were confirmed in the minute, against 488,000, and there were 0.28 resends a request, against 0.78. At 1,000,000/s nothing was refused, and there were 0.03 resends a request, against 0.08.
+In [a second, short run](../bench/results/thirty-measured-timeouts-at-2000k-short.json) at 2,000,000/s, no host took over 33% on average. It confirmed 59,000 checkouts a second, and none was `unavailable`. There were 0.05 resends a request.
+On average a seal then took 36 ms, the prices 117, a take 237 and its commit 91. It still missed by far: an add's p99 was 1.3 s, and a checkout's 6.9 s.
+
+### Why 360,000 checkouts were still `unavailable`
+From the 10th to the 50th second of the full run at 2,000,000/s, the hosts took about 20%, 30% and 52% from the three machines of one cell. That cell has two of the 20 shards of Stock. These are from the 30th to the 50th second.
+
+| A replica of Checkout with Stock | The median one | The three of the worse shard |
+| --- | --- | --- |
+| Log batches a second | 137 | **2** |
+| Messages sent a second | 67,000 | **288,000 to 370,000,** of 14 to 28 bytes |
+| RPCs in flight at the end | 5,000 | **140,000,** 5,500, and **97,000 at one that led no group** |
+| Resends a second | 5,300 | 400 to 2,000 |
+
+The shard added at most 32 entries to a log in 20 s, where a healthy replica added 5,000. The tier's leaders resent 291,000 times a second and the gateways 286,000, though most grants elsewhere were whole. So one shard collapsed, and not the tier.
+Confirmations fell to 36,000 a second. They were back over 50,000 within about 10 s of the worst host's recovery, but refusals went on until the load ended.
+
+The rest is from reading the code, and **has not been reproduced.**
+1. A replica that leads nothing has RPCs only on others' behalf (`Owner::Coordinator`). It begins a new one for each copy of a forwarded request. These skip its windows, and nothing limits their number.
+2. For a request that is meant for a leader, it also sends `NotLeader` and `RelayedGrant`. So each copy costs three small messages, and then work at the leader.
+3. Resends have no budget if they are settlements, if their receiver has answered nothing for a timeout, or if its shard has an absent replica. A shard whose iterations last half a second may meet all three, at 60 leaders and 120 gateways at once.
+
+Which of those exemptions let most copies through is not known.
+
+### 630 nodes
+The same 30 machines each had five replicas of each tier, ten gateways and a hub, with `--memory 768MiB`. The median generator saw them healthy after 20 s, and the last after 29 s, which includes deleting the last cluster. 40 million carts were stored in 65 s.
+
+| A flash sale at 250,000/s | Verdict | p99, ms: view, add, stock read, checkout | The longest |
+| --- | --- | --- | --- |
+| [For 60 s](../bench/results/nodes-630-at-250k.json) | **Miss.** All were answered | 117, 150, 186, 594 | 745, 791, 1,081, 1,909 |
+| [For 50 s, with a zone cut off for 20 s](../bench/results/nodes-630-zone-cut.json) | **Row 5 misses.** All were answered, and 71 attempts refused | 213, 237, 401, 1,188 | 1,360, 1,548, 2,212, 3,588 |
+
+A request cost 460 µs and 3.3 packets between nodes, since 21 nodes on each machine leave little to batch. Each loop waited for a core for longer than it ran, with a quarter of the cores idle. Hosts took up to 65%.
+
+### What failed, and was not run
+- **A zone cut on six machines is void, and its history was not checked.** Another layout's data was still on the 8 GiB disks, which reached their margin. Writes were refused, so the generators could not settle, and we stopped them. Two starts had failed for that reason too.
+- **A zone cut among 270 nodes missed its load,** which began 40 s after its command. [What is left](../bench/results/thirty-measured-timeouts-flash.json) is a flash sale at 500,000/s, which missed: 110, 136, 153 and 481 ms.
+- Row 4, a cold start, a split and a power cut were not run. Nor was any rate under 500,000/s on 270 nodes, so **no passing rate is known for 30 machines** on this build. An earlier release [passed 750,000/s](../bench/results/cells-30-at-750k.json) on machines that were picked. Row 5 has no run on six, only [its healthy half](../bench/results/six-flash.json).
+
+### What stands in the way
+| Finding | So |
+| --- | --- |
+| One cell with three slow machines turns a tenth of all checkouts `unavailable`, and its replicas spend their time on copies | Limit the work that a replica does for others, and drop a copy of what it is already forwarding. Give resends to a silent shard a budget. First reproduce it in the simulator, with 180 callers |
+| Six quiet machines pass 80,000/s each, and thirty as they come miss at 17,000 each. In every run on thirty, some host took a quarter or more, and every stock read and checkout may meet it | The tail is the limit, and not the CPU. Moving leaders within a cell is not enough where two or three of its machines are slow. Shards would have to leave them |
+| A quarter of the rate still takes two thirds of the CPU and 60% of the packets. A round trip takes 8 to 12 ms, where 2 is the least | The cost is for each turn and link, and not for each request. Fewer links would help, and hubs within a cell did not |
+| At 2,000,000/s a request costs 66 µs, within twice the limit, and a quarter of the cores are idle. Yet each loop waits for a core for a fifth of the time | Why they wait beside idle cores was not traced. Probably they all wake at once, on cores that the host must first give back |
