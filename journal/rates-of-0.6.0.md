@@ -23,7 +23,7 @@ These are `bench/compare.py` on `506897779`, with a million carts, and Redis 8.8
 | Redis | Full | 160,000 | miss | 20.1, 25.3, 60 | 39.6 | 0.8 |
 
 Time ran out before the third full runs. **`up` keeps four gateways.** Five were steadier, but stock reads were at their limit with either, and checkouts were slower.
-The first run had nine seconds with a p99 of about 2 s. It was the machine's first at that load, and so paid for memory that the host backs lazily; whether that was the cause is not known.
+The first run had ten seconds with a p99 of about 2 s. It was the machine's first at that load, and so paid for memory that the host backs lazily; whether that was the cause is not known.
 On the next two machines, 72 and 48 GiB were written once and freed before any run.
 
 ## The claim
@@ -72,7 +72,7 @@ Figures are p99s in ms, of views, adds, stock reads and checkouts. The search's 
 
 Row 7, and rows 5 and 8 through HAProxy, were not played: the second search took the time. In rows 1, 2 (loops and links), 4, 5, 8 and 9 the generator said that its stored carts ran out, so some visits took new ones.
 
-**Row 10 refused 705,770 attempts, and 7,396 had no answer.** Of the refusals, 304,000 came in seconds 30 and 31, with the first switch, whose old shard took 1.3 s to finish. Up to 18,000 a second were refused for at least 12 s more, and some until the traffic ended.
+**Row 10 refused 705,770 attempts, and 7,396 had no answer.** Of the refusals, 304,000 came in seconds 30 and 31, with the first switch, whose old shard took 1.3 s to finish. Up to 18,300 a second were refused for at least 12 s more, and some until the traffic ended.
 Growing ended at 62 s, and shrinking at 142, which was 39 s after the traffic. The four switches took 1,572, 1,102, 292 and 257 ms. None of the misses was traced further.
 
 ## Wrong guesses
