@@ -124,6 +124,15 @@ Each ran once, with the seed that it has in the whole check. They shared 32 core
 
 These 48 were not begun, for lack of time: `passes`, `four-shards`, `tiers-fronts`, `clocks-followers`, `reordered-merge`, `outages`, `busy-carts`, `hostile`, `pads-recuts`, `parcels-recuts`, `lifetimes`, `restores`, `edits-and-backups`, `stuck-payments`, `recuts-stuck`, `recuts-separate`, `stale-checkouts`, `aftermath`, `dead-shards`, `busy-gateway`, `courtesy-fronts`, `throng`, `drills`, `cut-link`, `large-carts`, `large-carts-five`, `new-provider`, `bare-mounts`, `strangers`, `strangers-tls`, `language`, `stale-commands`, `stale-commands-groups`, `second-payments`, `second-payments-groups`, `backup-payments`, `backup-payments-groups`, `tiers-reconciled`, `tiers-reconciled-groups`, `reconciled`, `doubts`, `accounts`, `admin-tls`, `restores-machines`, `rush`, `surges`, `old-release-up`, `old-release-file`.
 
+## CI, with epochs and live reads
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `.ci/run`, in a fresh clone, beside other work | 86caeb14 | Failed after 1,529 s. 3,299 of 3,303 passed. A snapshot was stale, a metric had no help text, and two simulated overloads missed their targets because of [bug 2330](bugs/2330-waiting-requests-push-out-those-in-flight.md). |
+| `.ci/run`, in the same clone | 79b6cce0 | Stopped after five minutes, for one more fix. None had failed. |
+| `.ci/run`, in the same clone, with much already built | b68fb188 | **All 3,316 tests passed, by 959 s,** and so did the linters, the scripted tests without batches and the doctests. It then failed at 1,012 s, because we had killed a model's process by mistake, while ending those of the stopped run. |
+| The audit of `.ci/run`, alone | b68fb188 | Cut off by our own limit of 150 s, which its build had used up. |
+| The same, at a load of 250 to 390 | b68fb188 | Failed, with no wrong answer in 46,110 attempts. `status` twice said that two disks were slow, beside the check of the promises. |
+
 ## CI, with batches and two tiers
 | Run | Commit | Outcome |
 | --- | --- | --- |
