@@ -20,6 +20,28 @@ From 69 s on, two replicas each judged themselves to lag, and passed the lead ba
 
 Those upgrades stand in for `old-release-up` and `old-release-file`, which start from 0.1.0. No build of that was at hand.
 
+**`verify/check 95000`** ran in part on b68fb1887, which has the last change to the product. Of 49 runs, **20 held, 6 were timed, 23 are broken, and none had a wrong answer,** in 6,466,948 attempts. Every seeded violation that had a place was found.
+**The host was starved, so this check says little about time limits.** The checker started 30 runs at once, and another audit took 14 of the 32 cores for their first 150 s. The load reached about 400, and was over 150 for most of the check.
+A run that waited in vain for health may have cut a scene short. None was run again.
+
+| Verdict | Runs | Finding | Cause |
+| --- | --- | --- | --- |
+| Broken | `courtesy`, `deck`, `five-replicas`, `four-shards`, `outages`, `pads`, `pages`, `recuts-separate`, `tiers`, `tiers-fronts`, `tiers-overload`, `tls`, `trials`, `two-tiers`, `two-tiers-recuts`, `upgrades` | Not healthy within a minute, because `status` said that disks were slow. `courtesy` also had eight slow elections | Starvation. Each of those waits began in the first three minutes, and the last ended about a minute after the cores came back |
+| Broken | `diaries` | The same, and **11 erased diaries were still in `DATA/leftovers`** of one node | The node set files aside when it started during the scene `old_disk`. `status` then failed with `overdue_copies`, and [the manual](../docs/operations/expiry.md#erasure) has the operator delete them. The run has no such step. Why those files did not fit was not traced |
+| Broken | `sluices` | Its 400 workflows took 18 s to go on, and disks were slow | Probably starvation |
+| Broken | `rush` | It did not reach 300,000 checkouts in time, and its payments took over 70 s | Probably starvation. **It has held in neither check** |
+| Broken | `clocks-leaders`, `clocks-groups` | Scenes did not reach their cases: the wrong clocks were not the leaders', or the lead was not shared again | Probably starvation, which moves the lead. Not traced |
+| Broken | `stuck-payments` | The next leader did not list the stuck calls within 5 s | Probably starvation. Not traced |
+| Broken | `busy-gateway` | Beside a costly request, 16,162 views were served, against 31,038 alone | The load changed during the run, which may explain it. Not traced |
+| Timed | `dead-shards`, `large-carts`, `large-carts-five`, `stale-commands`, `stale-commands-groups` | `status` failed, and named slow disks wherever that was read. `large-carts-five` also had 5,632 late requests | Starvation. The recorders of the first three stalled for about 3 s or more |
+| Timed | `recuts-stuck` | 19 requests were late. The first took 1.25 s, during a recut | Starvation, or [a switch's pause](../docs/known-issues.md) |
+
+These held: `accounts`, `backups`, `checkpoints`, `clocks-followers`, `cut-link`, `fronts`, `full-disks`, `parcels`, `reconciled`, `recovery`, `recuts-before`, `restores`, `second-payments`, `second-payments-groups`, `stale-checkouts-groups`, `stale-routes`, `stale-survivors`, `tiers-groups`, `two-tiers-machines`, `volumes`.
+
+These 17 ran only in `94000`: `hubs`, `passes`, `auction`, `chat`, `ledger`, `poll`, `reach`, `seats`, `basket`, `roads`, `language`, `surges`, `recuts-after`, `edits-and-backups`, `restores-machines`, `parcels-recuts`, `power-cuts`.
+
+**These 31 ran in neither:** `courtesy-fronts`, `sick-disks`, `idle-disks`, `hostile`, `overload`, `recovery-groups`, `recovery-five`, `stale-checkouts`, `aftermath`, `new-provider`, `bare-mounts`, `throng`, `strangers`, `strangers-tls`, `silent-leaders`, `backup-payments`, `backup-payments-groups`, `busy-carts`, `old-release-up`, `old-release-file`, `tiers-reconciled`, `tiers-reconciled-groups`, `doubts`, `just-filled`, `copied-anchors`, `admin-tls`, `lifetimes`, `pads-recuts`, `cells`, `drills`, `reordered-merge`.
+
 [The list of promises](../verify/promises.md) lacked P490, P501 and P524 to P526. It also did not say that the manual has weakened P300 and P301.
 
 ## Epochs and the send thread
