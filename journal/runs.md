@@ -154,6 +154,8 @@ These 48 were not begun, for lack of time: `passes`, `four-shards`, `tiers-front
 | `.ci/run`, in the same clone, with much already built | b68fb188 | **All 3,316 tests passed, by 959 s,** and so did the linters, the scripted tests without batches and the doctests. It then failed at 1,012 s, because we had killed a model's process by mistake, while ending those of the stopped run. |
 | The audit of `.ci/run`, alone | b68fb188 | Cut off by our own limit of 150 s, which its build had used up. |
 | The same, at a load of 250 to 390 | b68fb188 | Failed, with no wrong answer in 46,110 attempts. `status` twice said that two disks were slow, beside the check of the promises. |
+| The same, once that check had ended; and the seven models | b68fb188 | Passed, with no finding in 43,973 attempts. |
+| Six runs of `verify/check 95000` that had been broken on the starved host, now by themselves | b68fb188 | `deck`, `two-tiers`, `trials` and `diaries` held, in 363,861 attempts. `clocks-leaders` and `stuck-payments` were stopped for time after 290 s, with no verdict. |
 
 ## CI, with batches and two tiers
 | Run | Commit | Outcome |
