@@ -1,10 +1,16 @@
 """Checks a run's records, one process for each, and says what was found."""
 
+import functools
+import gc
+import itertools
 import json
 import os
 import signal
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from multiprocessing import Pool
+from pathlib import Path
+from typing import Any
 
 import answers
 import conduct
@@ -12,7 +18,7 @@ import crowds
 import timing
 import unnoticed
 from seeded_violations import VIOLATIONS
-from history import APART, History, read_lines
+from history import APART, Finding, History, read_lines
 
 
 def load(folder, name):
@@ -28,9 +34,13 @@ def load(folder, name):
     return read_lines(folder / f"{name}.jsonl"), ledger, timeline if name == "w0" else {**timeline, "polls": []}
 
 
+def each_finding_in(history: History) -> Iterator[Finding]:
+    for rules in answers, timing, conduct, unnoticed, crowds:
+        yield from rules.check(history)
+
+
 def findings_in(history):
-    return [*answers.check(history), *timing.check(history), *conduct.check(history), *unnoticed.check(history),
-            *crowds.check(history)]
+    return list(each_finding_in(history))
 
 
 def check_record(folder, name):
@@ -46,15 +56,23 @@ def check_record(folder, name):
     return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], effects
 
 
-def count_after_seeding(folder, number):
+@functools.cache
+def honest_record(folder: Path) -> tuple[History, tuple[Any, ...]]:
+    record = load(folder, "w0")
+    return History(*record), record
+
+
+def is_found(folder: Path, number: int, honest_count: int) -> bool | None:
+    """Whether this violation adds to its rule's findings, or `None` if it has no place. It spoils this process's record."""
     rule, plant = VIOLATIONS[number]
-    entries, ledger, timeline = load(folder, "w0")
+    history, (entries, ledger, timeline) = honest_record(folder)
     try:
-        if not plant(History(entries, ledger, timeline), ledger):
+        if not plant(history, ledger):
             return None
     except StopIteration:
         return None
-    return sum(finding.rule == rule for finding in findings_in(History(entries, ledger, timeline)))
+    found = (finding for finding in each_finding_in(History(entries, ledger, timeline)) if finding.rule == rule)
+    return any(itertools.islice(found, honest_count, None))
 
 
 def show(title, findings):
@@ -68,11 +86,14 @@ def show(title, findings):
             print(f"    {finding.key}: {finding.why[:300]}")
 
 
-def check_seeded_violations(folder, pool, honest):
-    counts = pool.starmap(count_after_seeding, [(folder, n) for n in range(len(VIOLATIONS))], chunksize=1)
-    unplaced = [plant.__name__ for (_, plant), count in zip(VIOLATIONS, counts) if count is None]
-    missed = [plant.__name__ for (rule, plant), count in zip(VIOLATIONS, counts)
-              if count is not None and count <= sum(finding.rule == rule for finding in honest)]
+def check_seeded_violations(folder, honest):
+    honest_record(folder)  # It is read once. Each violation is planted in a new process, which inherits a copy.
+    tasks = [(folder, number, sum(finding.rule == rule for finding in honest)) for number, (rule, _) in enumerate(VIOLATIONS)]
+    gc.disable()  # Each collection would copy all of that record's pages.
+    with Pool(8, os.nice, [19], maxtasksperchild=1) as pool:
+        verdicts = pool.starmap(is_found, tasks, chunksize=1)
+    unplaced = [plant.__name__ for (_, plant), verdict in zip(VIOLATIONS, verdicts) if verdict is None]
+    missed = [plant.__name__ for (_, plant), verdict in zip(VIOLATIONS, verdicts) if verdict is False]
     print(f"\nseeded violations: {len(VIOLATIONS) - len(unplaced) - len(missed)} of {len(VIOLATIONS)} found; "
           f"missed: {missed or 'none'}; no place in this record for: {unplaced or 'none'}")
     return missed
@@ -98,5 +119,5 @@ def report(folder, with_seeded_violations):
         show("wrong answers", wrong)
         show("timed findings", [finding for finding in findings if finding.timed])
         print(f"\ntrouble with nodes: {len(timeline['troubles'])}", *timeline["troubles"][:5], sep="\n  ", flush=True)
-        missed = with_seeded_violations and check_seeded_violations(folder, pool, results[0][0])
+    missed = with_seeded_violations and check_seeded_violations(folder, results[0][0])
     return 1 if wrong or missed or timeline["troubles"] else 2 if findings else 0
