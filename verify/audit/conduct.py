@@ -62,6 +62,10 @@ def status(history):
             yield Finding("status", "status", "its verdict, its problems and its exit code disagree", poll)
         elif (due := should_be_well(history.world, poll)) not in (None, poll["healthy"]):
             why = f"unhealthy, with {poll['problems']}" if due else "healthy, though it should not be"
+            if due and "disk_slow" in poll["problems"]:
+                # This excuses nothing, but tells a slow disk from a false alarm. A disk counts as slow for 5 s afterwards.
+                stalled = sum(took for start, took in history.world.slow_fsyncs if poll["t0"] - 7 < start + took and start < poll["t1"])
+                why = f"the audit's own slow syncs took {stalled:.2f} s of the last 7; {why}"
             yield timed(history, "status", {**poll, "key": "status"}, why)
 
 

@@ -151,7 +151,7 @@ class World:
         self.roles, self.shards, self.states = timeline["roles"], timeline["shards"], timeline["states"]
         self.starts = [state["from"] for state in self.states]
         self.retry_for, self.polls = timeline.get("retry_for"), timeline.get("polls", [])
-        self.recoveries = timeline.get("recoveries", [])
+        self.recoveries, self.slow_fsyncs = timeline.get("recoveries", []), timeline.get("slow_fsyncs", [])
         self.judges_full_carts = timeline.get("judges_full_carts")
         self.judges_caching = timeline.get("judges_caching")  # Not where the first release has given some of the answers.
         self.majority = len(self.shards["cart"][0]) // 2 + 1 if self.shards.get("cart") else 2
