@@ -1665,3 +1665,15 @@ This reader wrote none of these changes, read the diff of every test from `0c70b
 | `Bug::WindowsShedApart` is left out of `every_bug_planted_…` † | As strict | It is new. But no test plants it: only a comment says that `a_surge_is_shed_evenly_…` would fail |
 
 The test of a slow leader's followers now asks for four times the resends, as that reading proposed.
+
+## Fitting the whole check into half an hour
+These were made by the checker, who wrote none of the product. No run's limits, timing, workload or seed has changed, and nothing new is excused. Nobody else has read them yet.
+
+| Change | Why it is as strict |
+| --- | --- |
+| `verify/check` builds every program first, begins the longest runs first and a second apart, and lets `large-carts` share the machine with others, as four cores' worth | It changes only when a run begins. `rush` and `surges` still have the machine to themselves |
+| Each run has a mount namespace | Another namespace could copy a volume's mount, which then stayed shut down after a power cut. That has now spoilt two runs |
+| The seeded violations share one reading of the record, and each search ends at the first finding beyond the honest record's | The condition is the same. One record gave the same 37 found and 13 without a place, in 31 s of CPU and not about 100. A violation that alters nothing is still reported as missed |
+| A finding that `status` called a disk slow also says how long the audit's own syncs had stalled | It is still a finding |
+| `verify/upgrade/run` gives the first release's lenient provider only to that release | Later ones now also meet `rate_limit`, which is stricter |
+| Six new runs: `last-release-up`, `last-release-file`, `last-release-backup`, `two-tiers-reconciled`, `two-tiers-restores` and `two-tiers-power-cuts` | They come last, so no seed moves. No run had restored an earlier release's backup with calls in flight, or recovered, restored or cut the power of the default layout |
