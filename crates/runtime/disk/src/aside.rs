@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use becalm_node::Incarnation;
 
 use super::anchor::Found;
-use super::files::{create_folder, sync, unless_missing};
+use super::files::{create_folder, size, sync, unless_missing};
 
 const PARTS: [&str; 2] = ["log", "store"];
 /// The file, beside the parts, that names their incarnation.
@@ -114,9 +114,4 @@ fn label(incarnation: Incarnation) -> Vec<u8> {
 fn present(folder: &Path) -> io::Result<Vec<&'static str>> {
     let if_present = |part| folder.join(part).try_exists().map(|exists| exists.then_some(part)).transpose();
     PARTS.into_iter().filter_map(if_present).collect()
-}
-
-fn size(path: &Path) -> io::Result<u64> {
-    let metadata = fs::symlink_metadata(path)?;
-    if metadata.is_dir() { fs::read_dir(path)?.map(|entry| size(&entry?.path())).sum() } else { Ok(metadata.len()) }
 }

@@ -102,6 +102,13 @@ impl Chain {
         Err(damage(format!("{} does not follow the store and the log before it", path.display())))
     }
 
+    /// Whether each segment beyond the chain goes on from the chain or from another such, as after a crash or rot.
+    pub fn has_one_history(&self) -> bool {
+        let beyond = || self.empty.iter().chain(&self.severed);
+        let is_known = |salt| beyond().chain([&self.end.segment]).any(|it| it.salt == salt);
+        beyond().all(|segment| is_known(segment.previous))
+    }
+
     /// The segment that holds a position, if that is on the chain.
     pub fn segment_at(&self, position: Position) -> Option<Segment> {
         if position <= self.checkpoint.position || position > self.end.position {

@@ -90,6 +90,12 @@ pub fn free_name(folder: &Path, file: &Path) -> io::Result<PathBuf> {
     Ok(path)
 }
 
+/// The bytes of a file, or of all that is in a folder.
+pub fn size(path: &Path) -> io::Result<u64> {
+    let metadata = fs::symlink_metadata(path)?;
+    if metadata.is_dir() { fs::read_dir(path)?.map(|entry| size(&entry?.path())).sum() } else { Ok(metadata.len()) }
+}
+
 pub fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use super::history_tests::{Machine, Running, copy};
+use super::leftovers::Leftovers;
 use super::tests::{scratch, snapshot};
 
 /// Starts the node a few times. Each file that was in these parts of its data must then be somewhere in its data folder.
@@ -130,4 +131,49 @@ fn damage_in_an_older_log_file_leaves_the_store_and_the_log_before_it_in_use() {
     let kept = snapshot(&machine.path("data/leftovers"));
     assert!(!wanted.is_empty() && wanted.iter().all(|bytes| kept.values().any(|it| it == bytes)));
     assert!(machine.path("data/damaged").exists(), "the damage is not reported");
+}
+
+/// Labels the leftovers as of one founding, and says whether any stay once the peers have vouched for another, or the same.
+fn do_any_stay(machine: &Machine, labelled: Option<u64>, vouched_for: u64) -> bool {
+    let leftovers = Leftovers::of(&machine.path("data"));
+    leftovers.label(labelled).unwrap();
+    (0..2).for_each(|_| leftovers.make_room(vouched_for, |_| true).unwrap());
+    leftovers.exist()
+}
+
+#[test]
+fn leftovers_of_the_datas_own_history_go_once_the_peers_vouch_for_its_founding() {
+    for (file, offset) in [(1, 50), (1, 2100), (4, 50)] {
+        let machine = Machine::new("a");
+        machine.run(|node| _ = node.commit(1, 2000).checkpoint().commit(24, 2000));
+        let logs = machine.logs();
+        flip(&logs[file.min(logs.len() - 1)], offset);
+        assert!(!machine.is_trusted());
+        assert!(do_any_stay(&machine, Some(7), 8), "a forced recovery may have forgotten what they have");
+        assert!(!do_any_stay(&machine, Some(8), 7), "file {file} at {offset}");
+    }
+}
+
+#[test]
+fn leftovers_of_another_history_or_of_none_stay_whatever_the_peers_have() {
+    let (earlier, present) = (Machine::new("a"), Machine::new("a"));
+    earlier.run(|node| _ = node.commit(20, 2000).checkpoint().commit(1, 10).checkpoint());
+    present.run(|node| _ = node.commit(2, 10).checkpoint().commit(2, 10));
+    copy(&earlier.path("data"), &present.path("data"));
+    present.run(|_| {});
+    assert!(do_any_stay(&present, Some(7), 7));
+
+    let blank = Machine::new("a");
+    blank.run(|node| _ = node.commit(6, 100));
+    flip(&blank.logs()[0], 50);
+    assert!(!blank.is_trusted() && do_any_stay(&blank, None, 0));
+}
+
+#[test]
+fn an_operators_file_in_the_store_is_kept_although_it_is_named_like_a_manifest() {
+    let machine = Machine::new("a");
+    machine.run(|node| _ = node.commit(3, 10).checkpoint());
+    fs::write(machine.path("data/store/volume-notes.txt"), "mine").unwrap();
+    assert!(machine.is_trusted());
+    assert!(snapshot(&machine.path("data/store")).values().any(|it| it == b"mine"));
 }

@@ -3,7 +3,11 @@
 //!
 //! A crash leaves such things, and so do rot and a backup that is copied over newer data. They are known to be of no
 //! value only if the anchor *vouches* for the rest, which then has all that the node ever acknowledged. Otherwise they may
-//! be the only copy of some writes, and go to `DIR/leftovers`, where nothing but an operator deletes them.
+//! be the only copy of some writes, and go to `DIR/leftovers`.
+//!
+//! Those that show no other history than the data's own get a folder there, which is named for the data's founding. A shard
+//! forgets only at a founding, so while it has that one, peers that have caught up vouch as the anchor would have. Only an
+//! operator deletes the others.
 //!
 //! The anchor may have come from the backup too. So it does not count beside what no crash leaves: a table that is ahead
 //! of the log, or a log file of another history.
@@ -23,8 +27,11 @@ use super::aside::Aside;
 use super::chain::Chain;
 use super::contents::claims_too_much;
 use super::errors::{is_damage, of_reading};
-use super::files::{create_folder, free_name, paths_in, sync};
+use super::files::{create_folder, free_name, paths_in, size, sync, unless_missing};
 use super::manifest::UNLISTED;
+
+/// The folder for leftovers of the data's own history, until the node has said which that is.
+const UNLABELLED: &str = "unlabelled";
 
 pub struct Leftovers {
     data: PathBuf,
@@ -54,14 +61,15 @@ impl Leftovers {
             Aside::of(&self.data).report(&damage)?;
         }
         let strays = chain.take_strays();
-        if anchor.is_some_and(|found| chain.segment_at(found.anchor.position) == Some(found.patch.segment))
-            && strays.is_empty()
-            && !has_later_tables
+        let is_unmixed = strays.is_empty() && !has_later_tables;
+        if is_unmixed
+            && anchor.is_some_and(|found| chain.segment_at(found.anchor.position) == Some(found.patch.segment))
         {
             return unlisted.iter().try_for_each(fs::remove_file);
         }
+        let to = if is_unmixed && chain.has_one_history() { self.folder().join(UNLABELLED) } else { self.folder() };
         // These go first, since a start that found them without the strays would delete them.
-        self.keep(&unlisted)?;
+        keep(&unlisted, &to)?;
         let mut files =
             Vec::from_iter(strays.into_iter().chain(chain.severed.drain(..)).map(|segment| segment.path(&log)));
         for segment in std::mem::take(&mut chain.empty) {
@@ -70,42 +78,75 @@ impl Leftovers {
                 false => files.push(segment.path(&log)),
             }
         }
-        self.keep(&files)?;
-        chain.end_offset.map_or(Ok(()), |offset| self.copy_unless_blank_from(&chain.end.segment.path(&log), offset))
+        keep(&files, &to)?;
+        chain.end_offset.map_or(Ok(()), |offset| copy_unless_blank_from(&chain.end.segment.path(&log), offset, &to))
     }
 
-    fn keep(&self, files: &[PathBuf]) -> io::Result<()> {
-        if files.is_empty() {
+    /// Names the history of the leftovers that starts have kept since the node last ran. That must come before it runs again,
+    /// since it may then take part in another founding.
+    pub fn label(&self, founding: Option<u64>) -> io::Result<()> {
+        let unlabelled = self.folder().join(UNLABELLED);
+        if !unlabelled.try_exists()? {
             return Ok(());
         }
-        self.open_folder()?;
-        files.iter().try_for_each(|file| fs::rename(file, free_name(&self.folder(), file)?))?;
+        let name = founding.map_or("of-no-founding".into(), name_for);
+        fs::rename(unlabelled, free_name(&self.folder(), Path::new(&name))?)?;
         sync(&self.folder())
     }
 
-    /// Keeps a copy of a file that is about to be cut at `offset`. The copy is made under one name, so that attempts on a
-    /// full disk do not pile up.
-    fn copy_unless_blank_from(&self, file: &Path, offset: u64) -> io::Result<()> {
-        let bytes = fs::read(file)?;
-        if is_blank(bytes.get(offset as usize..).unwrap_or_default()) {
-            return Ok(());
+    /// Deletes those of a founding's history, if `lacks_room` says so of their size in bytes.
+    pub fn make_room(&self, founding: u64, lacks_room: impl Fn(u64) -> bool) -> io::Result<()> {
+        let paths = paths_in(&self.folder())?;
+        for path in paths.iter().filter(|path| path.file_stem().is_some_and(|it| *it == *name_for(founding))) {
+            if lacks_room(size(path)?) {
+                tracing::warn!(folder = %path.display(), "deleting leftovers to make room or to erase them; the peers have it all");
+                fs::remove_dir_all(path)?;
+                sync(&self.folder())?;
+            }
         }
-        self.open_folder()?;
-        let draft = self.folder().join("unfinished");
-        fs::write(&draft, bytes)?;
-        sync(&draft)?;
-        fs::rename(draft, free_name(&self.folder(), file)?)?;
-        sync(&self.folder())
-    }
-
-    fn open_folder(&self) -> io::Result<()> {
-        tracing::warn!(folder = %self.folder().display(), "keeping files that do not fit the rest of the data");
-        create_folder(&self.folder())
+        // Its name alone would go on being reported.
+        if paths.is_empty() {
+            unless_missing(fs::remove_dir(self.folder()))?;
+        }
+        Ok(())
     }
 
     pub fn folder(&self) -> PathBuf {
         self.data.join("leftovers")
     }
+}
+
+fn name_for(founding: u64) -> String {
+    format!("of-founding-{founding:016x}")
+}
+
+fn keep(files: &[PathBuf], folder: &Path) -> io::Result<()> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    open_folder(folder)?;
+    files.iter().try_for_each(|file| fs::rename(file, free_name(folder, file)?))?;
+    sync(folder)
+}
+
+/// Keeps a copy of a file that is about to be cut at `offset`. The copy is made under one name, so that attempts on a
+/// full disk do not pile up.
+fn copy_unless_blank_from(file: &Path, offset: u64, folder: &Path) -> io::Result<()> {
+    let bytes = fs::read(file)?;
+    if is_blank(bytes.get(offset as usize..).unwrap_or_default()) {
+        return Ok(());
+    }
+    open_folder(folder)?;
+    let draft = folder.join("unfinished");
+    fs::write(&draft, bytes)?;
+    sync(&draft)?;
+    fs::rename(draft, free_name(folder, file)?)?;
+    sync(folder)
+}
+
+fn open_folder(folder: &Path) -> io::Result<()> {
+    tracing::warn!(folder = %folder.display(), "keeping files that do not fit the rest of the data");
+    create_folder(folder)
 }
 
 /// Whether the file may be a whole table with entries from after `end`. A checkpoint is begun only once the log reaches it.

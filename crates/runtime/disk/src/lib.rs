@@ -194,6 +194,8 @@ struct DiskState {
     is_low: AtomicBool,
     /// What the node last said in [`Disk::allow_deletion`].
     dispensable: Mutex<Option<Incarnation>>,
+    /// What it last said in [`Disk::allow_deletion_of_leftovers`].
+    dispensable_leftovers: Mutex<Option<u64>>,
     /// The way to tell a purge where the log was cut for it.
     cut: Mutex<Option<Sender<Position>>>,
     /// The first position that the log's files could have when some were last released.
@@ -278,6 +280,7 @@ impl Disk {
             waiting,
             is_low,
             dispensable,
+            dispensable_leftovers: Mutex::default(),
             cut,
             first_in_log: AtomicU64::default(),
             ages: Mutex::default(),
@@ -348,6 +351,16 @@ impl Disk {
     /// Says which incarnation's data may be deleted to make room, if it was set aside. This holds until the next call.
     pub fn allow_deletion(&self, incarnation: Option<Incarnation>) {
         *self.shared.dispensable.lock().expect("no holder panics") = incarnation;
+    }
+
+    /// Says which founding the recovered data is of, if any. The node must not have been given any input yet.
+    pub fn label_leftovers(&self, founding: Option<u64>) -> io::Result<()> {
+        self.shared.retry_while_full(|| Leftovers::of(&self.shared.options.storage.data).label(founding))
+    }
+
+    /// Says which founding's leftovers may be deleted to make room. This holds until the next call.
+    pub fn allow_deletion_of_leftovers(&self, founding: Option<u64>) {
+        *self.shared.dispensable_leftovers.lock().expect("no holder panics") = founding;
     }
 
     /// Acts on an event from one of the disk's threads, and translates it into an input for the node.

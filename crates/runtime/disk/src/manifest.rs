@@ -46,6 +46,7 @@ pub fn make_safe_to_open(store: &Path) -> io::Result<()> {
     let unlisted = store.join(UNLISTED);
     create_folder(&unlisted)?;
     let Some(manifest) = check(store)? else { return Ok(()) };
+    rename_lookalikes(store)?;
     let listed = manifest.tables().ok_or_else(|| io::Error::other("the store's manifest has another format"))?;
     let mut strays = Vec::new();
     for (id, table) in tables(store)? {
@@ -58,11 +59,28 @@ pub fn make_safe_to_open(store: &Path) -> io::Result<()> {
     if strays.is_empty() {
         return Ok(());
     }
-    let version = |path: &Path| path.file_name()?.to_str()?.strip_prefix('v')?.parse::<u64>().ok();
     let others = paths_in(store)?.into_iter().filter(|path| version(path).is_some_and(|it| it != manifest.version));
     for files in [others.collect(), strays] {
         files.iter().try_for_each(|file| fs::rename(file, free_name(&unlisted, file)?))?;
         sync(&unlisted)?;
+    }
+    Ok(())
+}
+
+/// The version of the manifest with this path, if it is named as one.
+fn version(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_prefix('v')?.parse().ok()
+}
+
+/// The library takes every file whose name begins with `v` for an old manifest, and deletes it.
+fn rename_lookalikes(store: &Path) -> io::Result<()> {
+    for path in paths_in(store)? {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with('v') && version(&path).is_none() && !path.is_dir() {
+            let safe = free_name(store, Path::new(&format!("kept-{name}")))?;
+            tracing::warn!(from = %path.display(), to = %safe.display(), "renaming a file that the store would delete");
+            fs::rename(&path, safe)?;
+        }
     }
     Ok(())
 }

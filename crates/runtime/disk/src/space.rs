@@ -64,15 +64,20 @@ impl DiskState {
         }
     }
 
-    /// Deletes data that was set aside, if the node allows it, and there is no room above the margin for as much again.
+    /// Deletes data that was set aside, and leftovers, if the node allows it, and there is no room above the margin for as much again.
     /// Waiting until space is low would be too late: a node whose disk is full may not hear from its peers. A node that can
     /// have erased keys needs no such reason, since no purge reaches that data.
     fn make_room(&self, is_low: bool) {
-        let Some(incarnation) = *self.dispensable.lock().expect("no holder panics") else { return };
+        let incarnation = *self.dispensable.lock().expect("no holder panics");
+        let founding = *self.dispensable_leftovers.lock().expect("no holder panics");
         let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
         let lacks_room = |bytes| is_low || self.options.erased_within.is_some() || margin > 0 && free < margin + bytes;
-        if let Err(error) = self.folder.aside.make_room(incarnation, lacks_room) {
+        if let Some(Err(error)) = incarnation.map(|it| self.folder.aside.make_room(it, lacks_room)) {
             tracing::warn!(%error, "cannot delete the data that was set aside");
+        }
+        let leftovers = Leftovers::of(&self.options.storage.data);
+        if let Some(Err(error)) = founding.map(|it| leftovers.make_room(it, lacks_room)) {
+            tracing::warn!(%error, "cannot delete the leftovers");
         }
     }
 

@@ -46,8 +46,22 @@ impl Lifecycle {
 
     /// See [`Node::dispensable_incarnation`](crate::Node::dispensable_incarnation).
     pub fn dispensable_incarnation(&self, now: Time) -> Option<Incarnation> {
+        self.identity.predecessor.filter(|_| self.do_peers_have_all(now))
+    }
+
+    /// See [`Node::founding`](crate::Node::founding).
+    pub fn founding(&self) -> Option<u64> {
+        (self.own() != Incarnation::NONE).then_some(self.identity.founding.nonce)
+    }
+
+    /// See [`Node::dispensable_founding`](crate::Node::dispensable_founding).
+    pub fn dispensable_founding(&self, now: Time) -> Option<u64> {
+        self.founding().filter(|_| self.do_peers_have_all(now))
+    }
+
+    fn do_peers_have_all(&self, now: Time) -> bool {
         let has_all = |peer: usize| self.says_caught_up(now, peer) && !self.heard[peer].heartbeat.is_unreadable;
         let holders = self.peers.iter().filter(|peer| has_all(peer.0)).count();
-        self.identity.predecessor.filter(|_| self.is_trusted() && self.is_majority(holders))
+        self.is_trusted() && self.is_majority(holders)
     }
 }

@@ -333,6 +333,16 @@ impl Node {
         self.storage_node.as_ref()?.dispensable_incarnation(self.time_at(now))
     }
 
+    /// The nonce of the last founding in the past of this replica's data, unless that is blank.
+    pub fn founding(&self) -> Option<u64> {
+        self.storage_node.as_ref()?.founding()
+    }
+
+    /// The same, while peers that are a majority of the shard have all that any replica has acknowledged since that founding.
+    pub fn dispensable_founding(&self, now: Time) -> Option<u64> {
+        self.storage_node.as_ref()?.dispensable_founding(self.time_at(now))
+    }
+
     /// The time by the clocks of this node's shard, which one wrong clock cannot set back.
     pub fn shard_time(&self) -> Time {
         self.env.clocks.shard_time(self.env.now)

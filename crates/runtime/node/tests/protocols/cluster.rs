@@ -33,7 +33,7 @@ pub struct Cluster {
     pub now: Micros,
     /// How far each node's clock is ahead. It may be set back only at a start.
     pub fast: BTreeMap<NodeId, Micros>,
-    nodes: BTreeMap<NodeId, Node>,
+    pub nodes: BTreeMap<NodeId, Node>,
     pub disks: BTreeMap<NodeId, SharedStore>,
     pub anchors: BTreeMap<NodeId, Anchor>,
     /// What a node's next start knows of its disk, if that is not proven. A test that reverts one reverts its proof too.
@@ -225,7 +225,7 @@ impl Cluster {
         self.nodes.insert(node, started);
     }
 
-    fn clock(&self, node: NodeId) -> Time {
+    pub fn clock(&self, node: NodeId) -> Time {
         Time(self.now + self.fast.get(&node).unwrap_or(&0))
     }
 

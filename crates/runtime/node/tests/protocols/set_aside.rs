@@ -1,8 +1,14 @@
 //! A replica lets its host delete damaged data only while that cannot be the only copy of anything.
 
-use becalm_node::{Incarnation, Input, SECOND};
+use becalm_node::{Incarnation, Input, NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, SETS};
+
+impl Cluster {
+    fn dispensable_founding(&self, node: NodeId) -> Option<u64> {
+        self.nodes[&node].dispensable_founding(self.clock(node))
+    }
+}
 
 /// The first replica has started empty, and caught up. Also returns the incarnation of the data that it had.
 fn after_damage() -> (Cluster, Incarnation) {
@@ -45,4 +51,21 @@ fn data_from_before_a_founding_is_never_dispensable() {
         cluster.wait(2 * SECOND);
         assert_eq!(SETS.map(|node| cluster.dispensable_incarnation(node)), [None; 3]);
     }
+}
+
+#[test]
+fn leftovers_are_dispensable_only_under_their_own_founding_and_beside_a_majority_of_peers() {
+    let (mut cluster, _) = after_damage();
+    let founding = cluster.status(SETS[0]).founding;
+    assert!(founding.is_some() && cluster.dispensable_founding(SETS[0]) == founding);
+    SETS[1..].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.wait(3 * SECOND);
+    assert_eq!(cluster.dispensable_founding(SETS[0]), None, "they may be the only copy now");
+    cluster.found(SETS[0]);
+    cluster.quiesce();
+    cluster.wait(2 * SECOND);
+    assert!(
+        SETS.iter().all(|&node| cluster.dispensable_founding(node) != founding),
+        "the shard may have forgotten them"
+    );
 }

@@ -152,6 +152,32 @@ fn an_edit_adds_erase_and_the_bytes_leave_every_file_even_of_a_machine_that_was_
     }
 }
 
+/// A log file that is used again ends in what it held before, and the anchor vouches for no older copy of the data.
+#[test]
+fn erased_bytes_leave_the_leftovers_of_an_old_disk_with_no_operator() {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    fs::write(desk.path("notes.calm"), erasing_program("10 years")).unwrap();
+    let up = || Cluster::up(&desk.path("notes.calm"), &desk.path("dir"), &[]);
+    fill(Client(up().address));
+    let mut folders = fs::read_dir(desk.path("dir/data")).unwrap().map(|it| it.unwrap().path());
+    let data = folders.find(|it| it.join("log").exists()).unwrap();
+    let copied = std::process::Command::new("cp").arg("-a").arg(&data).arg(desk.path("old")).status().unwrap();
+    assert!(copied.success());
+    let newest = fs::read_dir(desk.path("old/log")).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    fs::write(&newest, [fs::read(&newest).unwrap(), b"gone-text".to_vec()].concat()).unwrap();
+    let cluster = up();
+    desk.ok("status dir --ready --wait 60");
+    erase(Client(cluster.address));
+    drop(cluster);
+
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(desk.path("old"), &data)).unwrap();
+    let (cluster, returned) = (up(), Instant::now());
+    assert_leaves_the_folder("gone-text", &desk.path("dir/data"), returned + WITHIN);
+    assert!(!files_with("keeping files that do not fit", &desk.path("dir/logs")).is_empty(), "nothing was left over");
+    assert_only_the_erased_are_gone(Client(cluster.address));
+    wait_for(|| (!data.join("leftovers").exists()).then_some(()));
+}
+
 #[test]
 fn an_edit_gives_old_keys_a_lifetime_only_with_its_flag_and_a_rollback_revives_none() {
     let fleet = &Fleet::plan_named("kept_notes");
