@@ -36,3 +36,12 @@ The note names the cluster and its restore, since a restore can bring keys back.
 | Fail until `old-tags` has been run | Every new cluster with such a type would fail. |
 
 Where the note cannot be written, each `status` scans, and warns of that.
+
+## Two limits that were silent
+Neither can be known, so each is now said wherever it may have happened. A replica notes that it has upgraded data of format 24 or 25, as it did for earlier data, and that becomes a guard.
+
+- **A rollback under 0.4.0 or earlier, with 0.5.0 in between.** Every `status` warns until a build has `--no-old-data`, and until then a further build may add the missing version to the list.
+- **A field with the bytes of a payload's.** If the cluster has any data from before 0.6.0, `status`, `old-tags` and `up` name each state whose type allows that.
+
+Both are warnings, and `status` passes. 0.5.0 kept nothing that tells its own data from what it had upgraded: the label's format was replaced, and the owner is computed alike.
+So to fail would fail every healthy upgrade from 0.5.0 until a rebuild. A folder that an earlier build of 0.6.0 has already upgraded has no note, and gets neither warning, unless it came from format 23 or earlier.

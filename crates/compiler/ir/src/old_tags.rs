@@ -56,6 +56,12 @@ impl Program {
         !self.fields_of(state).shared.is_empty()
     }
 
+    /// Whether a field that formats 20 and 21 stored in the state can have the very bytes of a payload's field.
+    pub fn may_have_ambiguous_old_tags(&self, state: &State) -> bool {
+        let fields = self.fields_of(state);
+        !fields.shared.is_disjoint(&fields.declared)
+    }
+
     /// Whether the state can have candidates that do not sort as their bytes do.
     pub fn may_have_a_max_with_old_tags(&self, state: &State) -> bool {
         matches!(&state.kind, StateKind::Lattice { lattice, .. } if self.has_a_max_with_other_tags(lattice))

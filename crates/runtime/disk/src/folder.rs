@@ -22,6 +22,8 @@ use super::{image, memory_anchor, migrate};
 
 /// The first format whose guards say which version has followed which, and so show a rollback.
 const FIRST_WITH_SUCCESSORS: u32 = 24;
+/// The first format that lists the versions which have served, and notes that it has upgraded earlier data.
+const FIRST_WITH_A_LIST: u32 = 26;
 
 pub struct Folder {
     path: PathBuf,
@@ -78,6 +80,8 @@ impl Folder {
             tracing::info!(from = label.format(), to = DISK, "upgrading the disk format of the data folder");
             if label.format() < FIRST_WITH_SUCCESSORS {
                 folder.locked_label().promised.note_untraced_rollbacks();
+            } else if label.format() < FIRST_WITH_A_LIST {
+                folder.locked_label().promised.note_partly_traced_rollbacks();
             }
         }
         folder

@@ -35,6 +35,9 @@ pub fn run(args: Args) -> Result<()> {
         count +=
             scans.scan(&admin, &program, state, |key| println!("{}", printable(&format!("{}[{key}]", state.name))))?;
     }
+    if Running::even_while_moving(&admin)?.guards().has_old_data() {
+        becalm_launch::old_data::warn_of_ambiguous_tags(&program);
+    }
     ensure!(count == 0, "keys with old tags: {count}. {}", becalm_launch::old_data::ABOUT_OLD_TAGS);
     eprintln!("No key has old tags.");
     Ok(())

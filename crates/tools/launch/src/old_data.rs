@@ -102,6 +102,9 @@ pub(crate) fn allow_start(edited: Source, earlier: &[Source], dir: &Path) -> Res
 
 /// Asks the running nodes of `up` about whatever is still in doubt. What they cannot answer stays so.
 pub(crate) fn note(program: &Program, dir: &Path) -> Result<()> {
+    if crate::terms::guards_in(dir).has_old_data() {
+        warn_of_ambiguous_tags(program);
+    }
     let mut doubts = noted(program, dir)?;
     if doubts == Doubts::default() {
         return Ok(());
@@ -130,6 +133,23 @@ pub(crate) fn note(program: &Program, dir: &Path) -> Result<()> {
         count > 0 || !is_whole
     });
     write(&doubts, dir)
+}
+
+/// Names the states in which no scan can tell an old tag from a payload's field. It is for data of a release before 0.6.0.
+pub fn warn_of_ambiguous_tags(program: &Program) {
+    warning_of_ambiguous_tags(program).inspect(|warning| eprintln!("warning: {warning}"));
+}
+
+fn warning_of_ambiguous_tags(program: &Program) -> Option<String> {
+    let states = program.states.iter().filter(|it| program.may_have_ambiguous_old_tags(it));
+    let names = Vec::from_iter(states.map(|it| format!("`{}`", it.name))).join(", ");
+    (!names.is_empty()).then(|| {
+        format!(
+            "if release 0.3.0 or 0.4.0 stored a `?` field after an enum in {names}, it may show as a field of the enum's payload, \
+             and no scan can tell. Compare those with your own records: read \"Old tags\" in docs/operations/upgrades.md. \
+             `status --despite-old-tags` does not say this"
+        )
+    })
 }
 
 /// Notes that an operator has dealt with every old erasure, if this is the cluster file of a folder of `up`.
@@ -288,6 +308,15 @@ mod tests {
         assert!(refusal_in(dir.path(), &widened).is_some());
         note_no_old_erasures(&dir.path().join(CLUSTER_FILE)).unwrap();
         assert_eq!(refusal_in(dir.path(), &widened), None);
+    }
+
+    #[test]
+    fn a_state_is_named_if_an_old_tag_has_the_bytes_of_a_payloads_field() {
+        let warning = |text: &str| warning_of_ambiguous_tags(&becalm_resolve::resolve(text).unwrap());
+        assert_eq!(warning(PROGRAM), None);
+        assert!(
+            warning(&PROGRAM.replace("last4: Int", "last4: Int, holder?: Text")).unwrap().contains("in `basket`, it")
+        );
     }
 
     #[test]

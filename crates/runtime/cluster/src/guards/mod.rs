@@ -157,7 +157,7 @@ impl<'a> FromIterator<&'a Guards> for Guards {
 
 impl Memory {
     pub fn is_empty(&self) -> bool {
-        self.guards.is_empty() && !self.has_untraced_rollbacks()
+        self.guards.is_empty() && self.notes_of_old_data().next().is_none()
     }
 
     /// Notes that this node's data is from a release that left no trace of a rollback. That becomes a guard once it is informed.
@@ -165,8 +165,13 @@ impl Memory {
         self.own.insert(served::UNTRACED.into(), Promise::Credential);
     }
 
-    fn has_untraced_rollbacks(&self) -> bool {
-        self.own.contains_key(served::UNTRACED)
+    /// The same for data of a release that left such traces, and that does not show whether an earlier one has had it.
+    pub fn note_partly_traced_rollbacks(&mut self) {
+        self.own.insert(served::PARTLY_TRACED.into(), Promise::Credential);
+    }
+
+    fn notes_of_old_data(&self) -> impl Iterator<Item = &'static str> {
+        [served::UNTRACED, served::PARTLY_TRACED].into_iter().filter(|&note| self.own.contains_key(note))
     }
 
     /// Adds what a source knew to what its heir knows.

@@ -19,6 +19,8 @@ const ROLLED_BACK: &str = "rolled back version ";
 /// Such a version last served before the list began, so no guard names the routes on which it read more fields.
 const UNDESCRIBED: &str = "undescribed version ";
 pub(super) const UNTRACED: &str = "data with no trace of rollbacks";
+/// Such data has traced its rollbacks for a while, and does not show whether it is older than that.
+pub(super) const PARTLY_TRACED: &str = "data that may be older than its trace of rollbacks";
 const ALL_CARRIED: &str = "every untraced rollback is carried";
 
 /// What the newest version of a build was judged against.
@@ -79,6 +81,16 @@ impl Guards {
     /// Whether the cluster has data that shows no rollback, and nobody has said that the list has every one.
     pub(super) fn may_lack_a_rollback(&self) -> bool {
         self.0.contains_key(UNTRACED) && !self.0.contains_key(ALL_CARRIED)
+    }
+
+    /// The same for any data of a release before 0.6.0. That of 0.5.0 may have come from an earlier one, and hardly any has.
+    pub fn lacks_the_word_on_rollbacks(&self) -> bool {
+        self.has_old_data() && !self.0.contains_key(ALL_CARRIED)
+    }
+
+    /// Whether some replica has upgraded data of a release before 0.6.0.
+    pub fn has_old_data(&self) -> bool {
+        self.0.contains_key(UNTRACED) || self.0.contains_key(PARTLY_TRACED)
     }
 
     pub(super) fn note_every_rollback_is_carried(&mut self) {

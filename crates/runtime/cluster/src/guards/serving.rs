@@ -3,7 +3,6 @@
 use becalm_node::{NodeId, Version};
 
 use super::credentials::Settings;
-use super::served::UNTRACED;
 use super::{BuildTerms, Consents, Guards, Judgement, Memory, Shortfall, Terms};
 
 #[derive(Default)]
@@ -55,8 +54,8 @@ impl Serving {
 
     /// Makes the guards remember what this node serves, unless it may not. See [`Memory::state`].
     pub fn state(&self, memory: &mut Memory, consents: &Consents, gateway: Option<NodeId>) {
-        if memory.has_untraced_rollbacks() {
-            memory.guards.mark(UNTRACED.into());
+        for note in Vec::from_iter(memory.notes_of_old_data()) {
+            memory.guards.mark(note.into());
         }
         if !self.carried.is_empty() && self.enlist(&mut memory.guards).is_ok() {
             self.changes.iter().for_each(|name| memory.guards.mark(name.clone()));
@@ -100,7 +99,7 @@ impl Serving {
         guards.take_statements(&self.judgement);
         self.uncarried_rollback(guards).map_or(Ok(()), Err)?;
         // Until the operator's word, a further build may bring a version that the first one lacked.
-        let is_open = listed.is_empty() || guards.may_lack_a_rollback() && listed.contains(&own);
+        let is_open = listed.is_empty() || guards.lacks_the_word_on_rollbacks() && listed.contains(&own);
         if is_open && !is_an_edit {
             guards.list(own);
             let (mut rolled_back, mut unordered) = (self.rolled_back_before_the_list(guards), self.unordered(guards));
@@ -117,7 +116,7 @@ impl Serving {
                 guards.list_first(own);
             }
         }
-        if self.judgement.carries_every_rollback && (listed.is_empty() || guards.may_lack_a_rollback()) {
+        if self.judgement.carries_every_rollback && (listed.is_empty() || guards.lacks_the_word_on_rollbacks()) {
             guards.note_every_rollback_is_carried();
         }
         guards.list(own);
@@ -304,6 +303,13 @@ fn data_that_shows_no_rollback_is_reported_until_a_build_is_said_to_carry_every_
     assert_eq!(after(peer, &[2, 1], true), (false, vec![2]), "the version that was missing");
     upgraded.guards.join(&peer.guards);
     assert_eq!(after(&mut upgraded, &[2, 1], false), (false, vec![2]), "it is said once");
+
+    let of_release_0_5 = &mut Memory::default();
+    of_release_0_5.note_partly_traced_rollbacks();
+    assert_eq!(after(of_release_0_5, &[1], false), (false, vec![]), "`status` passes");
+    assert!(of_release_0_5.guards.lacks_the_word_on_rollbacks(), "and warns");
+    assert_eq!(after(of_release_0_5, &[2, 1], true), (false, vec![2]), "the version that 0.4.0 had rolled back");
+    assert!(!of_release_0_5.guards.lacks_the_word_on_rollbacks() && of_release_0_5.guards.has_old_data());
 
     let new = &mut Memory::default();
     assert_eq!(after(new, &[1], false), (false, vec![]));
