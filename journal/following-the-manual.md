@@ -84,4 +84,4 @@ It had a Stripe webhook, a paged history, a live read, `from now`, a `wait` and 
 - For a `wait` on a path, the help says to pick the part out afterwards, which a `wait` cannot do.
 - `workflows` shows the keys of a restored folder in hex without `--program`, although `show` reads them.
 
-The first was the simulator's fault, and [is fixed](test-changes.md#a-gateways-clock-that-leaps).
+The first was the simulator's fault, and [is fixed](test-changes.md#a-gateways-clock-that-leaps). [So are the others.](forgotten-flags.md)

@@ -1677,3 +1677,9 @@ These were made by the checker, who wrote none of the product. No run's limits, 
 | A finding that `status` called a disk slow also says how long the audit's own syncs had stalled | It is still a finding |
 | `verify/upgrade/run` gives the first release's lenient provider only to that release | Later ones now also meet `rate_limit`, which is stricter |
 | Six new runs: `last-release-up`, `last-release-file`, `last-release-backup`, `two-tiers-reconciled`, `two-tiers-restores` and `two-tiers-power-cuts` | They come last, so no seed moves. No run had restored an earlier release's backup with calls in flight, or recovered, restored or cut the power of the default layout |
+
+## With the reconciliation of waits
+| Test | Change | Why |
+| --- | --- | --- |
+| `a_cluster_keeps_them_through_an_edit_an_erasure_and_a_restore`, `seats_that_are_restored_by_the_manual_…` (**changed after it failed**), and `_pairs.py` and `_recounts.py` of `verify/bugs` | `resume` also gets `--waive waits:STATE` | It now needs that. The waiver gives each the procedure that it had, and no assertion changed |
+| `check.py` of the fixtures | It also requires the warning of old rollbacks for formats 24 and 25, and none for the others | Stricter. It still forbids `status` to fail for those two |

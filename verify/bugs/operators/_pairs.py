@@ -117,7 +117,7 @@ class Desk(Shop):
         self.reconcile("takes")
         listed = self.reconcile("list")
         # Nothing was forgotten, so these would have no lines.
-        waivers = [f"--waive={name}" for name in re.findall(r"--waive ((?:bar|lower|increments|erase):\w+)", listed)]
+        waivers = [f"--waive={name}" for name in re.findall(r"--waive ((?:bar|lower|increments|erase|waits):\w+)", listed)]
         self.f.must(*re.search(r"becalm (resume.*)", listed)[1].split(), *waivers)
         self.open()
 

@@ -144,7 +144,7 @@ def one_round(site, n):
     need("too_many_held" not in site.lowered, "the recount is refused")
     asked = site.reconcile("list", must=False)
     # Only the counters are compared, and no request is new.
-    resume += ["--waive=set:status"] * ("set:status" in asked)
+    resume += [f"--waive={name}" for name in ("set:status", "waits:confirmed") if name in asked]
     f.must(*resume, *(f"--waive=bar:{once}" for once in site.columns if not site.tried[once] and f"bar:{once}" in asked))
     for _ in range(8):
         time.sleep(4)

@@ -26,6 +26,11 @@ pub fn program(admin: &Admin, path: Option<&Path>) -> Result<Loaded> {
     running.load(newest(&builds).context("the nodes differ in their newest version: name it with `--program`")?)
 }
 
+/// The nodes' newest version, for a command that only shows keys, and can show their bytes instead.
+pub fn program_if_any(admin: &Admin) -> Option<becalm_ir::Program> {
+    Some(program(admin, None).ok()?.program)
+}
+
 /// Each build lists its versions, the newest first. Half way through an upgrade, one build has the newest of all the others.
 fn newest(builds: &[&[u64]]) -> Option<u64> {
     let has_all = |build: &&&[u64]| builds.iter().all(|other| other.first().is_some_and(|it| build.contains(it)));

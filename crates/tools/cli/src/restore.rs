@@ -280,4 +280,23 @@ fn announce(backup: &Backup, cluster: &Cluster) {
     if !lacking.is_empty() {
         println!("You must supply these settings, which no backup has: {}.", printable(&lacking.join(", ")));
     }
+    let chosen = secrets_chosen_by_up(backup);
+    if !chosen.is_empty() {
+        println!(
+            "No backup has these secrets either, which `becalm up` had generated or taken from `becalm.toml`: {}. Give their old \
+             values, from the old folder's `secrets`. Otherwise `up` generates new ones, which no client or webhook has.",
+            printable(&chosen.join(", "))
+        );
+    }
+}
+
+/// The served version's secrets that the backup's cluster file does not even name.
+fn secrets_chosen_by_up(Backup { program, file, .. }: &Backup) -> Vec<String> {
+    let served = program.versions.iter().find(|(version, _)| *version == program.serves);
+    let settings =
+        served.and_then(|(_, text)| becalm_resolve::resolve(text).ok()).into_iter().flat_map(|it| it.settings);
+    settings
+        .filter(|it| it.ty == becalm_ir::Type::Secret && !file.settings.contains_key(&it.name))
+        .map(|it| it.name)
+        .collect()
 }

@@ -158,6 +158,11 @@ pub fn awaited(cluster: &Existing, running: &Running) -> Result<Option<u64>> {
 impl Args {
     /// A rollout must reach every machine, so it needs the map that the nodes follow.
     pub fn load_cluster(&self) -> Result<Cluster> {
+        ensure!(
+            !becalm_launch::is_up(&fs::canonicalize(self.cluster.file()?)?.with_file_name("")),
+            "nothing was changed, because `becalm up` runs this cluster, and serves the program that it is given. Stop it, edit \
+             the program, and run it again. To undo an edit, keep or retire what that has declared"
+        );
         let cluster = self.cluster.load()?;
         Ok(with_a_later_map(&Admin::new(&cluster, TIMEOUT)?, &cluster)?.unwrap_or_else(|| cluster.clone()))
     }

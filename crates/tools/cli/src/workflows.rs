@@ -34,7 +34,7 @@ pub struct Args {
     /// Print everything, as one object a line
     #[arg(long)]
     json: bool,
-    /// The program, to show keys and identities as values [default: the one in CLUSTER, if that is a folder]
+    /// The program, to show keys and identities as values [default: the one in CLUSTER, if that is a folder; or else, without --json, the nodes' newest]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
 }
@@ -43,6 +43,9 @@ pub fn run(args: Args) -> Result<()> {
     let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
     let (admin, mut out) = (Admin::new(&cluster, TIMEOUT)?, std::io::stdout().lock());
     let listing = admin.listing()?;
+    // Scripts read the hex of `--json`.
+    let needs_one = !args.json && !listing.workflows.is_empty();
+    let program = program.or_else(|| needs_one.then(|| crate::deployed::program_if_any(&admin))?);
     if !args.json {
         writeln!(out, "{}", COLUMNS.join("\t"))?;
     }

@@ -47,7 +47,7 @@ pub use inherited::inherited_workflows;
 pub use layout::{Endpoints, coordinated_roles};
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
-pub use up::{Options, SERVED_FILE, up};
+pub use up::{Options, SERVED_FILE, is_up, up};
 pub use usable::{Values, usable};
 
 /// What a build has of the versions before its newest.

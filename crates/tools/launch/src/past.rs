@@ -86,6 +86,11 @@ impl Past {
         record.set_aside.iter().chain(given).map(|(name, value)| (name.clone(), value.clone())).collect()
     }
 
+    /// The value that `up` itself chose for a setting at the last start, if it did.
+    pub fn offered(&self, name: &str) -> Option<&str> {
+        self.record.as_ref()?.offered.get(name).map(String::as_str)
+    }
+
     pub fn listen(&self) -> Option<SocketAddr> {
         self.record.as_ref()?.listen
     }

@@ -113,6 +113,17 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     stubs.iter().try_for_each(|placed| past.allow(placed.stub, program))?;
     let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
     settings.complete(program, &demo, dir)?;
+    // A folder that lacks an earlier value has been restored, or has a setting that an edit has added.
+    let is_replaced = |name: &&str| match past.offered(name) {
+        Some(earlier) => settings.get(name) != Some(earlier),
+        None => said == Some(Provenance::Restored) && !cluster.drill && !past.used.contains_key(*name),
+    };
+    for name in settings.generated().filter(is_replaced) {
+        eprintln!(
+            "warning: this folder lacks the `{name}` that its data was served with, so a new one was generated, which no client \
+             or webhook has. To keep the old one, give --set-file {name}=FILE"
+        );
+    }
     settings.bind_secrets(program, &past.used, &stand_ins)?;
     let is_served = |it: &&Source| {
         options.serve.as_ref().is_none_or(|serve| *serve == format!("{:016x}", becalm_emit::version(**it)))
@@ -222,6 +233,12 @@ fn keep_promises(source: Source, settings: &Settings, dir: &Path, options: &Opti
     // A rollback may have gone back to a shorter lifetime, and the nodes then keep the longer.
     shortfalls.retain(|it| options.serve.is_none() || !it.term.is_a_duration());
     terms::refuse(&shortfalls).map(|()| consent)
+}
+
+/// Whether `up` is running the cluster in this folder.
+pub fn is_up(dir: &Path) -> bool {
+    let is_locked = |lock: File| matches!(lock.try_lock_shared(), Err(fs::TryLockError::WouldBlock));
+    dir.join(crate::past::FILE).exists() && File::open(dir.join("lock")).is_ok_and(is_locked)
 }
 
 /// Keeps any other `up` out of the folder, for as long as the result lives.

@@ -46,6 +46,12 @@ fn a_call_that_sends_the_time_is_warned_of() {
 }
 
 #[test]
+fn a_wait_on_a_part_of_a_state_is_told_what_a_wait_can_take() {
+    let on_a_part = WAIT.replace("stop[k]", "stop[k].part");
+    assert_eq!(titles("", &format!("ONCE |> wait 1 day {on_a_part}")), ["`unless` needs a whole `Flag` state"]);
+}
+
+#[test]
 fn a_wait_needs_a_once_a_fixed_length_a_flag_and_both_ways_out() {
     assert_eq!(titles("", &format!("ONCE |> wait count(k) * 2 days {WAIT}")), [""; 0]);
     for (steps, title) in [

@@ -15,6 +15,13 @@ impl Resolver {
             return self.fail(error.hint("put `once id at Role[key]` first, and answer with `early reply`"));
         }
         let late = if rest.is_empty() { self.fail(super::unanswered(step)) } else { Ok(()) };
+        if !flag.path.is_empty() {
+            let error = Diagnostic::new("`unless` needs a whole `Flag` state", flag.span, "this is a part of a state");
+            return self.fail(error.hint(format!(
+                "give the flag a state of its own, or write `read {}[…] as value until … within … else late => …`",
+                flag.name.text
+            )));
+        }
         let (mut count, (state, key)) = (self.check(count, &Type::Int(None))?, self.whole_key(flag)?);
         if !matches!(
             self.program.states[state].kind,

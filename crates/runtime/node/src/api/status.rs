@@ -333,6 +333,9 @@ pub struct WorkflowSummary {
     pub pending_take: Option<ListedKeys>,
     /// What it was about to add, if it was left to an operator at an increment.
     pub next_increment: Option<ListedKeys>,
+    /// The keys of a lattice that it is reading, or at which it waits for a threshold.
+    #[serde(default)]
+    pub reading: Option<ListedKeys>,
     /// The increments that it has made or is making, in full, so that their counters can be asked whether they remember them.
     #[serde(default)]
     pub increments: Vec<(crate::TableId, Vec<crate::Increment>)>,

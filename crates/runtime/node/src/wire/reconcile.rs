@@ -34,7 +34,7 @@ pub enum Correction {
     Checklist { replica: NodeId, change: Option<ChecklistChange> },
     /// Erases a key of a role whose shard is held, as the program's `erase` would.
     Erase { role: RoleId, key: Bytes },
-    /// Replaces an ordered value of a held shard.
+    /// Replaces an ordered value of a held shard. With no value, raises a flag; a batch that does so has nothing else.
     Set { table: TableId, key: Bytes, value: Bytes },
     /// Asks for the first of a state's stored increments that have these hashes. A shard that is not held gives none if `only_held`.
     ListIncrements { table: TableId, hashes: Range<u64>, only_held: bool },

@@ -2,6 +2,7 @@
 
 use super::input::{Input, Subject};
 use super::sheet::{Column, Row};
+use super::waits;
 use crate::load::Loaded;
 use crate::terminal::printable;
 use anyhow::{Context, Result, bail, ensure};
@@ -125,10 +126,11 @@ pub fn counters(loaded: &Loaded, name: &str, file: Input) -> Result<(String, Vec
     Ok((columns[0].name.clone(), rows.iter().filter(|row| shown.insert(&row.values[0])).map(show).collect()))
 }
 
-/// A line for each key of an `Ordered` state, which gives it the value in the column of the state's name.
+/// A line for each key of an `Ordered` state or a `Flag`, which gives it the value in the column of the state's name.
 pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: Input) -> Result<Vec<Line>> {
-    let (_, state) = state(program, "`Ordered` state", name, |_, it| matches!(it.kind, StateKind::Ordered { .. }))?;
-    let StateKind::Ordered { ty, .. } = &state.kind else { unreachable!("no other kind fits") };
+    let fits = |_, it: &State| matches!(it.kind, StateKind::Ordered { .. }) || waits::is_a_flag(it);
+    let (_, state) = state(program, "`Ordered` state or `Flag`", name, fits)?;
+    let StateKind::Ordered { ty, .. } = &state.kind else { return waits::flags(program, state, file) };
     let columns = [key_column(program, state.role), Column { name: name.into(), ty: ty.clone() }];
     let (rows, mut first) = (file.read(program, &columns, &[Subject::Key(state.role)])?, HashMap::new());
     let mut lines = Vec::new();
@@ -179,7 +181,7 @@ pub fn counts(loaded: &Loaded, name: &str, file: Input) -> Result<Lines> {
     Ok((Reconciliation::Counts(state.table), lines))
 }
 
-fn line(program: &Program, columns: &[Column], row: &Row, correction: Correction) -> Line {
+pub fn line(program: &Program, columns: &[Column], row: &Row, correction: Correction) -> Line {
     let shown = columns.iter().zip(&row.values).map(|(column, value)| value.to_json(&column.ty, program).to_string());
     Line { number: row.line, shown: Vec::from_iter(shown).join(" "), cells: row.cells.clone(), correction }
 }

@@ -9,6 +9,7 @@ mod leftovers;
 pub mod needed;
 mod records;
 pub mod sheet;
+mod waits;
 
 pub use corrections::onces_of;
 
@@ -64,7 +65,7 @@ enum Command {
     Takes {
         #[command(flatten)]
         cluster: Existing,
-        /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]
+        /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder, or else the nodes' newest]
         #[arg(long, value_name = "PATH")]
         program: Option<PathBuf>,
     },
@@ -80,7 +81,14 @@ enum Command {
     Sealed(Bulk),
     /// Erase keys again whose erasures may have been forgotten. NAME is the role of the `erase`, and the column is its key
     Erase(Bulk),
-    /// Correct `Ordered` values of a held shard. NAME is the state, and the columns are its key and NAME
+    /// Print the keys of a state that workflows wait for. For a `Flag`, that is the file for `set`
+    Waits {
+        #[command(flatten)]
+        cluster: Existing,
+        /// The state, as the program names it
+        name: String,
+    },
+    /// Correct `Ordered` values of a held shard, or raise forgotten flags. NAME is the state, and the columns are its key and NAME
     Set(Bulk),
     /// Print the file for `lower`, to be filled in with your count. NAME is the state, and the column is its key
     Counters(counters::Args),
@@ -153,6 +161,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
         Command::Erase(bulk) => correct(&bulk, OpenTakes::default(), corrections::erasures),
+        Command::Waits { cluster, name } => waits::list(&cluster, &name),
         Command::Set(bulk) => set(&bulk),
         Command::Counters(args) => counters::run(args),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
@@ -176,6 +185,7 @@ fn list(existing: &Existing) -> Result<()> {
     obstacles.all.iter().try_for_each(|obstacle| writeln!(out, "{obstacle}"))?;
     ensure!(obstacles.all.is_empty(), "finish what is listed, and run this again");
     for omission in admin.omissions(&obstacles.held, &needed::by_cluster(existing, &admin)?)? {
+        waits::count(&admin, &omission.name, &mut out)?;
         writeln!(out, "Before you resume: {}", omission.words)?;
     }
     let mut foundings = Vec::from_iter(obstacles.held.iter().map(|shard| founding::name(shard.founding))).join(" ");
@@ -195,7 +205,9 @@ fn list(existing: &Existing) -> Result<()> {
 
 fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
     let (cluster, program) = (existing.load()?, existing.program(program.as_deref())?);
-    let count = Admin::new(&cluster, TIMEOUT)?.commit_forgotten_takes(|take, units| {
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    let program = program.or_else(|| crate::deployed::program_if_any(&admin));
+    let count = admin.commit_forgotten_takes(|take, units| {
         let shown = |(state, hex, units): &(String, String, u64)| {
             format!("{units} of {state}[{}]", key::show(program.as_ref(), key::Of::State(state), hex))
         };
@@ -205,7 +217,7 @@ fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
     Ok(())
 }
 
-/// Replaces `Ordered` values, and prints a row for each line. The held shards get the receipt of a count of that state.
+/// Replaces `Ordered` values or raises flags, and prints a row for each line. The held shards get the receipt of a count of that state.
 fn set(bulk: &Bulk) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;

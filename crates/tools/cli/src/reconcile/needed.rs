@@ -10,6 +10,7 @@ use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
 
 use super::corrections::onces;
+use super::waits;
 use crate::cluster::Existing;
 use crate::load::Loaded;
 use crate::rollout::{self, Running};
@@ -32,7 +33,7 @@ pub fn by_cluster(existing: &Existing, admin: &Admin) -> Result<Vec<Needed>> {
         all.extend(
             by_program(&loaded.program, host)
                 .into_iter()
-                .map(|it| ((it.reconciliation, it.only_after, it.role.clone()), it)),
+                .map(|it| ((it.reconciliation, it.only_after, it.name.clone(), it.role.clone()), it)),
         );
     }
     Ok(later_version(existing, &running)?.map(upgrade_to).into_iter().chain(all.into_values()).collect())
@@ -192,7 +193,9 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed>
         })
     };
     let after_counts = Vec::from_iter(all.iter().filter_map(after_count));
-    all.into_iter().chain(after_counts).collect()
+    let waits = waits::awaited_states(program).into_iter();
+    let waits = waits.map(|state| waits::needed(state, program.roles[host(state.role)].name.clone()));
+    all.into_iter().chain(after_counts).chain(waits).collect()
 }
 
 fn increments_of(State { name, table, .. }: &State) -> (Reconciliation, String, String) {
@@ -279,5 +282,21 @@ settle
   |> once id at Till[order] |> call pay(order) as paid |> reply "paid"
 "#;
         assert_eq!(needed(till), "bar:settle:2 at Till, erase:Till at Till");
+        let loans = r#"
+role Desk by loan: Text, replicas 3
+role Shelf by loan: Text, replicas 3
+state returned at Shelf: Flag
+state signed at Desk: Set<Text>
+state agreed at Desk: Flag
+request lend(loan: Text) = POST "/loans/{loan}"
+lend
+  |> once loan at Desk[loan]
+  |> early reply {}
+  |> read agreed[loan] as is_agreed until is_agreed
+  |> read signed[loan] as names until "ada" in names within 1 day ordered "a race" else late => done
+  |> wait 7 days unless returned[loan] ordered "a race" else => done
+  |> done
+"#;
+        assert_eq!(needed(loans), "waits:returned at Shelf, waits:signed at Desk");
     }
 }

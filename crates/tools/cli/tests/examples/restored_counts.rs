@@ -149,7 +149,7 @@ fn restore_under_load(
         write("values.csv", format!("{},{sales}{}", bars.1, String::from_iter(rows)));
         desk.ok(&format!("reconcile set new {sales} values.csv"));
     }
-    let waiver = if name == "seats" { " --waive bar:reserve" } else { "" };
+    let waiver = if name == "seats" { " --waive bar:reserve,waits:confirmed" } else { "" };
     desk.ok(&format!("{}{waiver}", listed.split_once("run: becalm ").unwrap().1.trim()));
     wait_for(|| {
         let left = workflows("new");

@@ -16,8 +16,9 @@ const MOST_SECONDS_AWAITED: u64 = 5;
 
 /// A reconciliation that the program needs wherever a shard of this role is held.
 pub struct Needed {
-    /// Without one, no receipt shows that it is done, and it is needed wherever any shard is held.
+    /// Without one, no receipt shows that it is done, so it must be waived.
     pub reconciliation: Option<Reconciliation>,
+    /// If this is empty, it is needed wherever any shard is held.
     pub role: String,
     /// The name by which it is waived.
     pub name: String,
@@ -90,14 +91,21 @@ impl Admin<'_> {
             let lacks = |receipt, done: &BTreeSet<_>| {
                 !done.contains(&receipt) && it.only_after.is_none_or(|it| done.contains(&it))
             };
-            it.reconciliation
-                .is_none_or(|it| lists.iter().any(|(shard, list)| has_role(shard) && lacks(it, &list.done)))
+            // A shard with no group keeps no receipt, so those of the other held shards count for it.
+            let is_undone_at = |shard: &HeldShard| {
+                let mut lists =
+                    lists.iter().filter(|it| !shard.has_groups || it.0.replicas == shard.replicas).peekable();
+                it.reconciliation
+                    .is_none_or(|it| lists.peek().is_none() || lists.any(|(_, list)| lacks(it, &list.done)))
+            };
+            held.iter().any(|shard| (it.role.is_empty() || has_role(shard)) && is_undone_at(shard))
         };
         let mut undone =
             Vec::from_iter(needed.into_iter().filter(is_undone).map(|Needed { name, advice, risk, .. }| Omission {
                 name: name.clone(),
                 words: format!(
-                    "{advice}, or give `--waive {name}`.{}",
+                    "{advice}{}.{}",
+                    if advice.contains("--waive") { String::new() } else { format!(", or give `--waive {name}`") },
                     risk.as_ref().map_or(String::new(), |it| format!(" {it}"))
                 ),
                 risk: risk.clone(),

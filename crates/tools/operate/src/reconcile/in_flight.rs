@@ -34,6 +34,12 @@ impl Admin<'_> {
         let deadline = Instant::now() + patience;
         loop {
             let workflows = self.examined_workflows();
+            // No quiet time passes, and no call is listed, until every shard can serve.
+            if let (Err(error), true) = (&workflows, self.lacks_a_majority()) {
+                bail!(
+                    "no call was listed, since most replicas of some shard do not answer. Start them, and run this again: {error}"
+                );
+            }
             if let Some((_, it)) = workflows.iter().flatten().find(|it| it.1.waits_for == WaitsFor::Program) {
                 bail!(
                     "workflow {} may have a call that cannot be listed, since the binaries lack its code, {:016x}. Repeat each \
@@ -61,6 +67,27 @@ impl Admin<'_> {
                     .max(Duration::from_secs(left.min(30)).min(deadline.saturating_duration_since(Instant::now()))),
             );
         }
+    }
+
+    /// Whether some replica that does not answer is in no shard of which a majority does.
+    fn lacks_a_majority(&self) -> bool {
+        let answers = self.ask_all();
+        let has_a_majority = |shard: &&[NodeId]| {
+            2 * shard.iter().filter(|&&id| answers.get(id as usize).is_some_and(Result::is_ok)).count() > shard.len()
+        };
+        let served = Vec::from_iter(shards(&answers).into_iter().filter(has_a_majority).flatten().copied());
+        let mut silent = self.cluster.nodes.iter().zip(&answers).zip(0..).filter(|((_, answer), _)| answer.is_err());
+        silent.any(|((node, _), id)| node.keeps_data() && !served.contains(&id))
+    }
+
+    /// The keys of a state that workflows are reading or waiting at, each as hex, with the number of those workflows.
+    pub fn awaited_keys(&self, state: &str) -> Result<BTreeMap<String, usize>> {
+        let mut keys = BTreeMap::new();
+        let reads = self.examined_workflows()?.into_iter().filter_map(|(_, it)| it.reading);
+        for (key, _) in reads.filter(|it| it.state == state).flat_map(|it| it.keys) {
+            *keys.entry(key).or_default() += 1;
+        }
+        Ok(keys)
     }
 
     /// What is left of the quiet time since the last founding. The cluster knows nothing of the calls that were sent after its backup.

@@ -150,6 +150,13 @@ impl Workflow {
         }
     }
 
+    /// The keys of the read at which the flow stands, even if a held shard keeps it from being made.
+    fn reading(&self) -> Option<Keys> {
+        let Body::Flow(flow) = &self.body else { return None };
+        let LastRead { table, seen, .. } = flow.last_read();
+        (!seen.is_empty()).then(|| Keys::new(*table, seen.iter().map(|it| (&it.key, None))))
+    }
+
     /// Whether the workflow's last attempt has failed, and no client is waiting for the next.
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
@@ -306,6 +313,7 @@ impl Workflow {
             seals: self.obligations.seals().map(|keys| keys.listed(env)).collect(),
             pending_take: self.obligations.pending_take().map(|it| Keys::of_take(it).listed(env)),
             next_increment: self.next_increment.as_ref().map(|keys| keys.listed(env)),
+            reading: self.reading().map(|keys| keys.listed(env)),
             increments: self.begun_increments(),
             is_changing_a_counter: self.is_changing_a_counter(shared),
             may_have_an_unlogged_stop: self.may_have_an_unlogged_stop(),

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::Env;
 use crate::node::Node;
-use crate::{Correction, Corrections, Finding, Op, Outcome, Time};
+use crate::{Correction, Corrections, Facts, Finding, Op, Outcome, TableKind, Time};
 
 /// The batches that are remembered. An older one is dropped even if it is not over, since its command has given up.
 const MOST_BATCHES: usize = 16;
@@ -18,6 +18,8 @@ struct Batch {
     items: Vec<Correction>,
     /// At first the one that asks the leaders, and then those that tell the keys' replicas what the leaders have committed.
     rpcs: Vec<RpcId>,
+    /// In a batch that raises flags, which no leader decides, the merge of each item.
+    merges: Vec<RpcId>,
     findings: Option<Vec<Finding>>,
 }
 
@@ -25,6 +27,14 @@ impl Batches {
     pub fn finish(&mut self, env: &mut Env, caller: &mut Caller, rpc: RpcId, outcome: Outcome) {
         let Some(batch) = self.0.iter_mut().find(|it| it.rpcs.contains(&rpc)) else { return };
         batch.rpcs.retain(|&it| it != rpc);
+        if let Some(index) = batch.merges.iter().position(|&it| it == rpc) {
+            match (outcome, &mut batch.findings) {
+                (Outcome::Done, _) => {}
+                (Outcome::Expired | Outcome::MaybeMerged, Some(findings)) => findings[index] = Finding::Gone,
+                _ => batch.findings = None,
+            }
+            return;
+        }
         let Outcome::Values(values) = outcome else { return };
         let found: Option<Vec<(Finding, bool)>> =
             values.into_iter().map(|it| postcard::from_bytes(&it?).ok()).collect();
@@ -49,6 +59,15 @@ fn at_replicas(env: &Env, correction: Correction) -> Option<Work> {
     }
 }
 
+/// The merge that raises a flag, if the correction is one. A held shard takes it even for a state that can be erased, since
+/// it shows nothing, and the operator erases keys again before the shard is resumed.
+fn raising_a_flag(env: &Env, correction: &Correction) -> Option<Work> {
+    let Correction::Set { table, key, value } = correction else { return None };
+    let is_a_flag = value.is_empty() && matches!(env.table(*table)?.kind, TableKind::Lattice { .. });
+    let merge = || Op::Merge { table: *table, writes: vec![(key.clone(), Facts::one(&[], &[]))] };
+    is_a_flag.then(|| Work::of(env, 0, merge(), None))
+}
+
 impl Node {
     /// Begins a batch of corrections, unless it has begun already. Returns false, and begins none, if one does not fit this
     /// node's program.
@@ -57,7 +76,12 @@ impl Node {
         let (id, batches) = (corrections.id, &mut self.corrections.0);
         if batches.iter().all(|batch| batch.id != id) {
             let items = corrections.items.clone();
-            let Some(work) = Work::reconcile(&self.env, corrections) else { return false };
+            let merges: Option<Vec<_>> = items.iter().map(|it| raising_a_flag(&self.env, it)).collect();
+            let merges = merges.filter(|all| !all.is_empty());
+            let raises_flags = merges.is_some();
+            let Some(works) = merges.or_else(|| Some(vec![Work::reconcile(&self.env, corrections)?])) else {
+                return false;
+            };
             if batches.len() == MOST_BATCHES {
                 batches
                     .pop_front()
@@ -65,8 +89,11 @@ impl Node {
                     .flat_map(|oldest| oldest.rpcs)
                     .for_each(|rpc| self.caller.cancel(&mut self.env, rpc));
             }
-            let rpc = self.caller.begin(&mut self.env, Owner::Operator, work);
-            batches.push_back(Batch { id, items, rpcs: vec![rpc], findings: None });
+            let rpcs =
+                Vec::from_iter(works.into_iter().map(|it| self.caller.begin(&mut self.env, Owner::Operator, it)));
+            let (merges, findings) =
+                if raises_flags { (rpcs.clone(), Some(vec![Finding::Done; items.len()])) } else { (Vec::new(), None) };
+            batches.push_back(Batch { id, items, rpcs, merges, findings });
         }
         true
     }

@@ -142,6 +142,7 @@ impl WorkflowSummary {
             takes: Vec::new(),
             pending_take: None,
             next_increment: None,
+            reading: None,
             increments: Vec::new(),
             is_changing_a_counter: false,
             may_have_an_unlogged_stop: false,
