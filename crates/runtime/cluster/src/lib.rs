@@ -125,6 +125,8 @@ pub const DRAIN_LIMIT: Duration = Duration::from_secs(15);
 pub const GATEWAY: &str = "gateway";
 /// The role of the nodes that only carry others' packets. They run the gateway's binary.
 pub const HUB: &str = "hub";
+/// The name of the thread that helps a gateway to write its answers, by which `up` finds it.
+pub const SEND_THREAD: &str = "send";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

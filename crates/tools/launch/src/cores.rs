@@ -5,6 +5,9 @@
 //! If there are enough, those have cores of their own too. The system otherwise moves two of them onto one core whenever
 //! a compaction has another, and each then takes twice as long over an iteration. See `journal/cache-misses.md`.
 //!
+//! Other threads fill the gaps on any core, but send threads keep off the gateways'. One is needed when its gateway has no gap, and Linux
+//! would leave it waiting on the core that woke it while others are idle. See `journal/backlogs.md`.
+//!
 //! While the gateways are not busy, the work is further in, and every node may use every core.
 
 use std::time::{Duration, Instant};
@@ -60,8 +63,14 @@ impl Cores {
         self.is_divided = should_divide(was_divided, wanted.div_duration_f64(elapsed) / self.gateways as f64);
         // This is repeated, because a thread that a node starts meanwhile inherits the cores of the one that starts it.
         if self.is_divided || was_divided {
-            tenants.iter().for_each(|tenant| system::confine(tenant.pid, self.cores_of(tenant, tenants), &self.all));
+            for tenant in tenants {
+                system::confine(tenant.pid, self.cores_of(tenant, tenants), self.cores_of_send_threads(), &self.all);
+            }
         }
+    }
+
+    fn cores_of_send_threads(&self) -> &[usize] {
+        &self.all[if self.is_divided { self.gateways } else { 0 }..]
     }
 
     fn cores_of(&self, tenant: &Tenant, tenants: &[Tenant]) -> &[usize] {
@@ -101,12 +110,17 @@ mod system {
         text.split(' ').take(2).map(|nanoseconds| nanoseconds.parse().ok().map(Duration::from_nanos)).sum()
     }
 
-    /// Confines a process's main thread to `main`, and its other threads, which fill the gaps, to `others`.
-    pub fn confine(pid: u32, main: &[usize], others: &[usize]) {
+    /// Confines a process's main thread to `main`, any send thread to `send`, and its other threads to `others`.
+    pub fn confine(pid: u32, main: &[usize], send: &[usize], others: &[usize]) {
         let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
         for thread in threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
             let mut set = CpuSet::new();
-            let cores = if thread.as_raw_pid() as u32 == pid { main } else { others };
+            let name = std::fs::read_to_string(format!("/proc/{pid}/task/{}/comm", thread.as_raw_pid()));
+            let cores = match name.as_deref().map(str::trim_end) {
+                _ if thread.as_raw_pid() as u32 == pid => main,
+                Ok(becalm_cluster::SEND_THREAD) => send,
+                _ => others,
+            };
             cores.iter().for_each(|&core| set.set(core));
             // This fails only if the thread has ended.
             _ = sched_setaffinity(Some(thread), &set);
@@ -124,7 +138,7 @@ mod system {
         None
     }
 
-    pub fn confine(_: u32, _: &[usize], _: &[usize]) {}
+    pub fn confine(_: u32, _: &[usize], _: &[usize], _: &[usize]) {}
 }
 
 #[cfg(test)]
@@ -153,6 +167,27 @@ mod tests {
         assert_eq!(shares(2), [&[1][..], &[2, 3]]);
         assert_eq!(shares(3), [[1], [2], [3]]);
         assert_eq!(shares(4), [[1, 2, 3]; 4]);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_send_thread_keeps_off_the_cores_of_busy_gateways() {
+        let all = system::own_cores();
+        let cores = Cores { all, gateways: 1, is_divided: true, looked_at: Instant::now(), demands: Vec::new() };
+        let (all, rest) = (&cores.all[..], cores.cores_of_send_threads());
+        assert_eq!(rest, &all[1..]);
+        let confined = std::thread::scope(|scope| {
+            let confine = || {
+                system::confine(std::process::id(), all, rest, all);
+                system::own_cores()
+            };
+            [becalm_cluster::SEND_THREAD, "log"].map(|name| {
+                let thread = std::thread::Builder::new().name(name.into()).spawn_scoped(scope, confine);
+                thread.unwrap().join().unwrap()
+            })
+        });
+        // A machine of one core has no other.
+        assert_eq!(confined, [if rest.is_empty() { all } else { rest }, all]);
     }
 
     #[test]

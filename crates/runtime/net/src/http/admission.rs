@@ -19,6 +19,9 @@ pub const FRAMES_PER_UNIT: usize = 4;
 /// And so is this much of what the handler [reports](becalm_node::count_work), for decoding a request and running its flow.
 pub const REPORTED_PER_UNIT: usize = 16 << 10;
 
+/// In a short queue, ordinary work goes first this long before it would expire. See [`Server::next_in_queue`].
+pub const LAST_CALL: Micros = 2 * STANDING;
+
 /// An entry of the queue.
 pub enum Work {
     /// A connection has a request to read, or room for more of a response.
@@ -118,8 +121,7 @@ impl Server {
     fn serve_queue(&mut self, now: Time, most: usize, handler: &mut Handler) -> usize {
         let (mut done, mut refused) = (0, 0);
         while done < most
-            && let Some(Turn { since, item, expired }) =
-                next_turn(&mut self.queue, now, refused < REFUSALS_PER_ITERATION)
+            && let Some(Turn { since, item, expired }) = self.next_in_queue(now, refused < REFUSALS_PER_ITERATION)
         {
             done += match item {
                 Work::Serve(item) => self.serve(now, Turn { since, item, expired }, SHORT_READ, handler),
@@ -132,6 +134,16 @@ impl Server {
             };
         }
         done
+    }
+
+    /// A refusal costs two thirds of what an answer does, and its client comes back. A server with little to spare would spend that
+    /// on the old end of its queue, and never catch up. So a queue that is short has its oldest served just before they expire.
+    fn next_in_queue(&mut self, now: Time, expired_first: bool) -> Option<Turn<Work>> {
+        let is_due = |since: Time| (LONGEST_WAIT - LAST_CALL..LONGEST_WAIT).contains(&now.since(since));
+        if self.queue.oldest_of(0).is_some_and(is_due) && self.capacity.has_a_short_queue(now) {
+            return self.queue.pop_expired(now + LAST_CALL).map(|(since, item)| Turn { since, item, expired: false });
+        }
+        next_turn(&mut self.queue, now, expired_first)
     }
 
     /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was: a TLS

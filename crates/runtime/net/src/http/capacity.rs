@@ -65,6 +65,12 @@ impl Shortage {
 }
 
 impl Capacity {
+    /// Whether all that waits, for the server or its handler, is no more than is answered in a fifth of a second. That is a quarter of
+    /// the longest wait, so even if every one is served late, most of the server's time is left for fresh requests.
+    pub fn has_a_short_queue(&self, now: Time) -> bool {
+        self.waiting + self.backlog <= 2 * self.answers.in_last_period(now)
+    }
+
     /// `handled` is the number of requests that the handler has yet to answer.
     pub fn review(&mut self, now: Time, handled: usize) {
         let room = (self.answers.in_last_period(now) * WAIT as usize / Throughput::PERIOD as usize).max(LEAST_ROOM);

@@ -97,7 +97,7 @@ impl Server {
     /// Starts the send thread.
     pub fn with_send_thread(mut self) -> io::Result<Server> {
         let (sender, batches) = mpsc::sync_channel::<Arc<Batch>>(1);
-        std::thread::Builder::new().name("send".into()).spawn(move || {
+        std::thread::Builder::new().name(becalm_cluster::SEND_THREAD.into()).spawn(move || {
             os::schedule(os::Urgency::Background);
             for batch in batches {
                 _ = batch.answers.iter().rev().all(|answer| batch.try_to_send(answer));

@@ -3,10 +3,10 @@
 use std::net::Shutdown;
 use std::thread::sleep;
 
-use becalm_node::flow_control::{LONGEST_WAIT, STANDING};
+use becalm_node::flow_control::{LONGEST_WAIT, STANDING, Throughput};
 
 use super::*;
-use crate::http::admission::WORK_PER_ITERATION;
+use crate::http::admission::{LAST_CALL, WORK_PER_ITERATION, before};
 
 const LATER: &str = "GET /later HTTP/1.1\r\n\r\n";
 /// Tests of what the kernel knows must really wait. It then reports at least `KERNEL_WAIT`, however coarse its clock.
@@ -108,6 +108,26 @@ fn a_standing_queue_is_served_newest_first_and_the_rest_is_refused_in_time() {
     rig.iterate();
     let (last, _) = rig.handled[2 * WORK_PER_ITERATION];
     assert_eq!((last.late, last.waited), (true, LONGEST_WAIT));
+}
+
+#[test]
+fn the_oldest_of_a_short_queue_are_served_just_before_they_would_be_refused() {
+    for (answers, is_rescued) in [(WORK_PER_ITERATION, true), (WORK_PER_ITERATION / 4, false)] {
+        let mut rig = rig();
+        let (old, new) = (pool(&mut rig, WORK_PER_ITERATION + 1), pool(&mut rig, WORK_PER_ITERATION));
+        let (arrived, last_call) = (rig.now, rig.now + (LONGEST_WAIT - LAST_CALL));
+        (0..answers).for_each(|_| rig.server.capacity.answers.count(before(last_call, Throughput::PERIOD)));
+        for (clients, now) in [(&old, arrived), (&new, last_call)] {
+            send(clients, LATER);
+            sleep(REAL_WAIT);
+            (rig.now, rig.server.last_iteration) = (now, now);
+            rig.iterate();
+        }
+        rig.now = arrived + LONGEST_WAIT;
+        rig.iterate();
+        let refused = rig.handled.iter().filter(|(caller, _)| caller.late).count();
+        assert_eq!((rig.handled.len(), refused), (old.len() + new.len(), usize::from(!is_rescued)));
+    }
 }
 
 #[test]
