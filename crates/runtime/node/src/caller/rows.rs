@@ -10,6 +10,9 @@
 //! At any other reply, at its timer, at a cancellation and at a new layout, it is *handed over*: it becomes the RPC that it
 //! stood for, under the same id and with the same credits, and that is given the replies so far. Nothing is sent for
 //! that, and neither the row's owner nor the replicas can tell. `journal/batches.md` has the argument.
+//!
+//! One that finds no credits waits in its window's queue as a [`QueuedRow`], in the place that its RPC would have. In a backlog nearly
+//! all do, and they must cost no more than when there is time to spare.
 
 use std::rc::Rc;
 
@@ -18,7 +21,7 @@ use smallvec::SmallVec;
 use super::debts::{Account, EXPENSIVE, class_of};
 use super::peers::Need;
 use super::quorum::{Asking, Quorum, Sent, Stage};
-use super::sending::Sending;
+use super::sending::{Sending, rank_of};
 use super::work::account;
 use super::{Answer, Caller, Merger, Owner, Peers, Responder, Rpc, RpcId, Target, WhenHeld, Work};
 use crate::env::{Env, HashMap};
@@ -40,6 +43,21 @@ pub struct Row {
     open: Phase,
     counts: [Count; MAX_REPLICAS],
     shown: Facts,
+    operands: Operands,
+}
+
+/// A row that waits for a credit. Nothing of it has been sent.
+pub struct QueuedRow {
+    request: RequestId,
+    began: Time,
+    when_held: WhenHeld,
+    kind: (Shard, TableId, Kind),
+    account: Account,
+    operands: Operands,
+}
+
+#[derive(Default)]
+struct Operands {
     /// The key, and then the facts to merge.
     bytes: SmallVec<[u8; 128]>,
     key_length: u32,
@@ -93,6 +111,10 @@ impl<'a> OneKey<'a> {
         (self.shard, Need::Majority)
     }
 
+    fn kind(&self) -> (Shard, TableId, Kind) {
+        (self.shard, self.table, if self.facts.is_some() { Kind::Merge } else { Kind::Read })
+    }
+
     fn quorum(&self, env: &Env) -> Quorum {
         match self.facts {
             None => Quorum::new(env, self.table, self.key.into(), Stage::Read, Facts::default()),
@@ -134,10 +156,33 @@ impl Sends {
     }
 }
 
-impl Row {
+impl Operands {
+    #[inline]
+    fn fill(&mut self, op: &OneKey) {
+        let facts = op.facts.unwrap_or_default();
+        self.bytes.reserve_exact(op.key.len() + facts.bytes().len());
+        [op.key, facts.bytes()].into_iter().for_each(|part| self.bytes.extend_from_slice(part));
+        self.key_length = op.key.len() as u32;
+    }
+
     fn key_and_facts(&self) -> (&[u8], FactsRef<'_>) {
         let (key, facts) = self.bytes.split_at(self.key_length as usize);
         (key, FactsRef::trusted(facts))
+    }
+}
+
+impl QueuedRow {
+    fn op(&self) -> OneKey<'_> {
+        let ((shard, table, kind), (key, facts)) = (self.kind, self.operands.key_and_facts());
+        OneKey { shard, table, key, facts: (kind == Kind::Merge).then_some(facts), account: self.account }
+    }
+}
+
+impl Row {
+    #[inline]
+    fn new(request: RequestId, (sent, sending): (Rc<Sent>, Sending), began: Time, when_held: WhenHeld) -> Row {
+        let (votes, open, counts, shown, operands) = Default::default();
+        Row { request, sent, sending, began, when_held, votes, open, counts, shown, operands }
     }
 
     /// Prefetches what one more reply may need. Returns the owner, if that reply may end the row.
@@ -148,41 +193,67 @@ impl Row {
 }
 
 impl Caller {
-    /// Begins a request's operation as a row, and sends it. Gives `None`, and does nothing, if it needs a full RPC: if it
-    /// would have to queue or go through a coordinator, or its key is in debt or near its limit.
+    /// Begins a request's operation as a row, and sends or queues it. Gives `None`, and does nothing, if it needs a full RPC: if it
+    /// would have to wait for anything but a credit, or go through a coordinator, or its key is not [ordinary](Caller::is_ordinary).
     pub fn begin_row(&mut self, env: &mut Env, request: RequestId, op: &OneKey, when_held: WhenHeld) -> Option<RpcId> {
         let _fatal = FatalOnPanic;
-        if self.debts.of(op.account).owed > 0
+        if !self.is_ordinary(env, op)
             || self.must_await_heir(env, op.target())
-            || !self.windows.of(op.target()).admits(class_of(1, 0))
-            || op.facts.is_some() && self.peers.overlaps.get(env, op.table, op.key).is_some()
             || self.window_to_pass(env, op.target(), request).is_some()
         {
             return None;
         }
-        let (id, facts) = (CorrelationId::new(self.rpcs.next_id(), 0), op.facts.unwrap_or_default());
-        let kind = (op.shard, op.table, if op.facts.is_some() { Kind::Merge } else { Kind::Read });
-        let sent = self.sends.send(env, &mut self.peers, id, kind, (op.key, facts), |env| op.quorum(env))?;
-        let sending = Sending::first(env.now, self.windows.of(op.target()).take(1));
-        let row = self.rpcs.insert_row(|| Row {
-            request,
-            sent,
-            sending,
-            began: env.now,
-            when_held,
-            votes: 0,
-            open: Phase::default(),
-            counts: Default::default(),
-            shown: Facts::default(),
-            bytes: SmallVec::new(),
-            key_length: op.key.len() as u32,
-        });
-        row.bytes.reserve_exact(op.key.len() + facts.bytes().len());
-        [op.key, facts.bytes()].into_iter().for_each(|part| row.bytes.extend_from_slice(part));
-        self.rpcs.schedule(id, env.now + sending.backoff);
+        let (id, began) = (CorrelationId::new(self.rpcs.next_id(), 0), env.now);
+        if self.windows.of(op.target()).admits(class_of(1, 0)) {
+            let first_send @ (_, Sending { backoff, .. }) = self.send_row(env, id, op)?;
+            self.rpcs.insert_row(|| Row::new(request, first_send, began, when_held)).operands.fill(op);
+            self.rpcs.schedule(id, env.now + backoff);
+        } else if self.peers.coordinator(env, op.shard).is_none() {
+            let (kind, account, mut operands) = (op.kind(), op.account, Operands::default());
+            operands.fill(op);
+            self.rpcs.insert_queued_row(QueuedRow { request, began, when_held, kind, account, operands });
+            covered("queued for credits");
+            env.counts.queued += 1;
+            self.debts.charge(account, 1);
+            self.windows.enqueue(env.now, op.target(), class_of(1, 0), Some(rank_of(request)), id);
+        } else {
+            return None;
+        }
         self.count_demand(env, op.target(), request);
         env.counts.rows += 1;
         Some(id.rpc)
+    }
+
+    /// Whether the key has not been costly, owes too little to lose its place in a queue, and is not near its limit.
+    #[inline]
+    fn is_ordinary(&mut self, env: &Env, op: &OneKey) -> bool {
+        let debt = self.debts.of(op.account);
+        class_of(debt.last_cost.max(1), debt.owed) == class_of(1, 0)
+            && (op.facts.is_none() || self.peers.overlaps.get(env, op.table, op.key).is_none())
+    }
+
+    /// Sends a row for the first time, and takes its credit. Gives `None`, and does neither, if the shard has a coordinator.
+    #[inline]
+    fn send_row(&mut self, env: &mut Env, id: CorrelationId, op: &OneKey) -> Option<(Rc<Sent>, Sending)> {
+        let operands = (op.key, op.facts.unwrap_or_default());
+        let sent = self.sends.send(env, &mut self.peers, id, op.kind(), operands, |env| op.quorum(env))?;
+        Some((sent, Sending::first(env.now, self.windows.of(op.target()).take(1))))
+    }
+
+    /// Sends a queued row whose turn has come, or hands it over if it could no longer begin as one. Returns whether it was sent.
+    pub(super) fn send_queued_row(&mut self, env: &mut Env, id: CorrelationId) -> bool {
+        let Some(queued) = self.rpcs.take_queued_row(id.rpc) else { return false };
+        let op = queued.op();
+        let first_send = if self.is_ordinary(env, &op) { self.send_row(env, id, &op) } else { None };
+        let Some(first_send @ (_, Sending { backoff, .. })) = first_send else {
+            self.put_rpc_for_queued(env, id.rpc, &queued);
+            return false;
+        };
+        covered("queued row sent");
+        let QueuedRow { request, began, when_held, operands, .. } = queued;
+        self.rpcs.put_row(id.rpc, Row { operands, ..Row::new(request, first_send, began, when_held) });
+        self.rpcs.schedule(id, env.now + backoff);
+        true
     }
 
     /// Takes a usual reply to a row. Gives `None`, and changes nothing, if the reply is anything else.
@@ -244,7 +315,7 @@ impl Caller {
     /// Sends the merge of a row whose check has found room, under the credits that the check held.
     fn advance_row(&mut self, env: &mut Env, id: CorrelationId) -> Option<()> {
         let row = self.rpcs.row(id.rpc).expect("it has just been answered");
-        let (check, (key, facts)) = (&row.sent, row.key_and_facts());
+        let (check, (key, facts)) = (&row.sent, row.operands.key_and_facts());
         let kind = (check.shard(), check.table(), Kind::MergeAfterCheck);
         let merge = |env: &Env| check.merge_after_check(env, key, facts);
         (row.sent, row.votes) = (self.sends.send(env, &mut self.peers, id, kind, (key, facts), merge)?, 0);
@@ -261,6 +332,8 @@ impl Caller {
     pub(super) fn hand_over(&mut self, env: &mut Env, rpc: RpcId) {
         if let Some(row) = self.rpcs.take_row(rpc) {
             self.put_rpc_for(env, rpc, row);
+        } else if let Some(queued) = self.rpcs.take_queued_row(rpc) {
+            self.put_rpc_for_queued(env, rpc, &queued);
         }
     }
 
@@ -268,11 +341,23 @@ impl Caller {
         self.rpcs.rows().into_iter().for_each(|rpc| self.hand_over(env, rpc));
     }
 
+    /// The RPC keeps the row's entry in the window's queue.
+    fn put_rpc_for_queued(&mut self, env: &mut Env, rpc: RpcId, queued: &QueuedRow) {
+        covered("queued row handed over");
+        env.counts.rows_handed_over += 1;
+        let quorum = queued.op().quorum(env).begun_at(queued.began);
+        let mut work = Work::for_quorums(env, [quorum]).when_held(queued.when_held);
+        work.sub_requests[0].sending.is_queued = true;
+        // If the layout has just changed, the key is still to be rerouted from the shard whose queue has that entry.
+        work.sub_requests[0].target.0 = queued.kind.0;
+        self.rpcs.put(rpc, Rpc::new(Owner::Request(queued.request), work));
+    }
+
     fn put_rpc_for(&mut self, env: &mut Env, rpc: RpcId, row: Row) {
         covered(if row.sent.asking() == Asking::Merge { "merge handed over" } else { "read or check handed over" });
         env.counts.rows_handed_over += 1;
         env.memory.update(Holder::Reads, row.shown.view().bytes().len(), 0);
-        let (key, facts) = row.key_and_facts();
+        let (key, facts) = row.operands.key_and_facts();
         let quorum = row.sent.quorum_for(env, &self.peers, key.into(), facts.to_facts(), row.began);
         let mut work = Work::for_quorums(env, [quorum]).when_held(row.when_held);
         work.sub_requests[0].sending = row.sending;

@@ -3,7 +3,7 @@
 //! Nearly every RPC is over in a few milliseconds, long before it is due. So an RPC goes in the table entry that was
 //! last freed, which is still in the CPU's cache, and those that are due at the same moment share one timer.
 
-use super::rows::Row;
+use super::rows::{QueuedRow, Row};
 use super::sending::Sending;
 use super::timers::Timers;
 use super::work::SubRequest;
@@ -31,6 +31,7 @@ enum Entry {
     Free,
     Rpc(Rpc),
     Row(Row),
+    QueuedRow(QueuedRow),
 }
 
 impl Entry {
@@ -65,6 +66,11 @@ impl Rpcs {
         *entry = Entry::Row(row());
         let Entry::Row(row) = entry else { unreachable!("it has just been put there") };
         row
+    }
+
+    pub fn insert_queued_row(&mut self, row: QueuedRow) {
+        let (_, index) = self.allot();
+        self.entries[index] = Entry::QueuedRow(row);
     }
 
     fn allot(&mut self) -> (RpcId, usize) {
@@ -110,8 +116,13 @@ impl Rpcs {
         if let Entry::Row(row) = &self.entries[self.index(id)?] { Some(row) } else { None }
     }
 
+    pub fn is_queued_row(&self, id: RpcId) -> bool {
+        self.index(id).is_some_and(|index| matches!(self.entries[index], Entry::QueuedRow(_)))
+    }
+
+    /// Both those that are queued and those that have been sent.
     pub fn rows(&self) -> Vec<RpcId> {
-        self.ids.iter().flatten().copied().filter(|&id| self.peek_row(id).is_some()).collect()
+        self.ids.iter().flatten().copied().filter(|&id| self.peek_row(id).is_some() || self.is_queued_row(id)).collect()
     }
 
     /// Takes a row out, and keeps its id for the RPC that is then [put](Rpcs::put) in its place.
@@ -119,6 +130,20 @@ impl Rpcs {
     pub fn take_row(&mut self, id: RpcId) -> Option<Row> {
         let index = self.index(id).filter(|&index| matches!(self.entries[index], Entry::Row(_)))?;
         if let Entry::Row(row) = std::mem::replace(&mut self.entries[index], Entry::Free) { Some(row) } else { None }
+    }
+
+    /// The same for a queued row, which may also be followed by a [row that has been sent](Rpcs::put_row).
+    #[inline]
+    pub fn take_queued_row(&mut self, id: RpcId) -> Option<QueuedRow> {
+        let index = self.index(id).filter(|&index| matches!(self.entries[index], Entry::QueuedRow(_)))?;
+        let entry = std::mem::replace(&mut self.entries[index], Entry::Free);
+        if let Entry::QueuedRow(row) = entry { Some(row) } else { None }
+    }
+
+    #[inline]
+    pub fn put_row(&mut self, id: RpcId, row: Row) {
+        let index = self.index(id).expect("its id has been kept");
+        self.entries[index] = Entry::Row(row);
     }
 
     pub fn put(&mut self, id: RpcId, rpc: Rpc) {
@@ -133,7 +158,7 @@ impl Rpcs {
         match &mut self.entries[index] {
             Entry::Rpc(rpc) => Some(&mut rpc.work.sub_requests.get_mut(id.sub_request as usize)?.sending),
             Entry::Row(row) => Some(&mut row.sending),
-            Entry::Free => None,
+            Entry::Free | Entry::QueuedRow(_) => None,
         }
     }
 

@@ -226,7 +226,7 @@ impl Caller {
             while self.windows.of(target).may_dequeue()
                 && let Some((_, id)) = self.windows.of(target).queue.pop(env.now)
             {
-                if self.dequeue(id) {
+                if !self.send_queued_row(env, id) && self.dequeue(id) {
                     let is_own = self.rpcs.sub_request(id).is_some_and(|it| is_same_window(it.target, target));
                     if is_own { self.send(env, id) } else { self.offer(env, id) }
                 }
@@ -235,6 +235,7 @@ impl Caller {
                 self.windows.backlogged.push(target);
             }
             while let Some((_, id)) = self.windows.of(target).queue.pop_expired(env.now) {
+                self.hand_over(env, id.rpc);
                 if self.dequeue(id) {
                     self.handle_expiry(env, id);
                 }
@@ -383,7 +384,8 @@ impl Caller {
 
     /// Whether any part of an RPC may have left this node.
     pub fn was_sent(&mut self, rpc: RpcId) -> bool {
-        self.rpcs.get(rpc).is_none_or(|rpc| rpc.work.sub_requests.iter().any(|it| it.sending.sent_at.is_some()))
+        let has_sent = |rpc: &mut super::Rpc| rpc.work.sub_requests.iter().any(|it| it.sending.sent_at.is_some());
+        !self.rpcs.is_queued_row(rpc) && self.rpcs.get(rpc).is_none_or(has_sent)
     }
 
     pub fn next_timer(&self) -> Time {

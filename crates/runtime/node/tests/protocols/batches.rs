@@ -269,3 +269,46 @@ fn rows_take_a_credit_each_and_the_excess_is_refused_with_nothing_sent() {
         assert_eq!(cluster.ask(&format!("read k{key}")), if answer == "503" { "open " } else { "open a" });
     }
 }
+
+#[test]
+fn rows_that_wait_for_credits_stay_rows() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 4..=4);
+    assert_eq!(cluster.ask("add warm a"), "Done");
+    cluster.drain();
+    let (before, queued) = (rows_and_hand_overs(&cluster), cluster.figure(GATE, "queued"));
+    for (command, answer) in [("add", "Done"), ("read", "open a")] {
+        let targets = Vec::from_iter((0..20).map(|key| format!("{command} k{key} a")));
+        assert_eq!(ask_together(&mut cluster, &Vec::from_iter(targets.iter().map(|it| &**it))), [answer; 20]);
+        cluster.drain();
+    }
+    assert_eq!(rows_and_hand_overs(&cluster), [before[0] + if has_batches() { 40 } else { 0 }, before[1]]);
+    assert_eq!(["queued", "resends", "rpcs_in_flight"].map(|name| cluster.figure(GATE, name)), [queued + 32, 0, 0]);
+}
+
+#[test]
+fn a_queued_row_whose_client_hangs_up_is_never_sent() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 1..=1);
+    assert_eq!(cluster.ask("add warm a"), "Done");
+    cluster.drain();
+    cluster.disconnect(&SETS, &[GATE]);
+    let ids = send_together(&mut cluster, &["add i a", "add j a", "add k a"]);
+    cluster.input(GATE, Input::HungUp { id: ids[1] });
+    cluster.cut_links.clear();
+    assert_eq!([ids[0], ids[2]].map(|id| cluster.answer(id)), ["Done"; 2]);
+    cluster.quiesce();
+    assert_eq!(ask_together(&mut cluster, &["read i", "read j", "read k"]), ["open a", "open ", "open a"]);
+    assert_eq!(cluster.figure(GATE, "rpcs_in_flight"), 0);
+}
+
+#[test]
+fn queued_rows_go_on_at_the_heirs_of_their_shard() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 1..=1);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let recut = cluster.prepare(0, 2, 1);
+    cluster.disconnect(&SETS[1..], &[GATE]);
+    let ids = send_together(&mut cluster, &["add h a", "read k", "add i a", "add j a"]);
+    cluster.drain();
+    cluster.carry_out(&recut);
+    assert_eq!(Vec::from_iter(ids.into_iter().map(|id| cluster.answer(id))), ["Done", "open a", "Done", "Done"]);
+    assert_eq!(ask_together(&mut cluster, &["read i", "read j"]), ["open a"; 2]);
+}

@@ -85,6 +85,14 @@ impl Work {
 }
 
 impl Quorum {
+    /// The same quorum, which has yet to be sent, as if it had been made at an `earlier` time.
+    pub fn begun_at(mut self, earlier: Time) -> Quorum {
+        if let Start::At(began, _) = &mut self.start {
+            *began = earlier;
+        }
+        self
+    }
+
     /// Notes the replicas' clocks, if a merge into a key that can go is about to be sent for the first time. A gateway that has
     /// too few readings checks the key first, which brings them.
     pub(super) fn read_clocks(&mut self, env: &Env, peers: &Peers) {
