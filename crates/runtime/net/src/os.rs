@@ -3,6 +3,8 @@
 
 pub mod aio;
 pub mod mapped;
+#[cfg(all(target_arch = "x86_64", target_os = "linux", target_env = "gnu", not(target_feature = "crt-static")))]
+mod memcpy;
 pub mod memory;
 pub mod tcp;
 
