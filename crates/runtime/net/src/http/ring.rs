@@ -1,11 +1,14 @@
 //! A map for keys that rise one by one, and mostly leave in the order in which they came.
 //!
-//! Such keys have neighbouring slots, so the CPU's cache has the next one ready, where a hash table would miss. An entry that
+//! Such keys have neighbouring slots, so the next one can be fetched ahead, where a hash table would miss. An entry that
 //! is still there when its slot is needed again moves to a hash table, so no choice of keys is worse than that.
 
 use std::collections::HashMap;
 
 use foldhash::fast::RandomState;
+
+/// An insert prefetches the slot of the key that comes so many later. The CPU sees no pattern in accesses that are microseconds apart.
+const AHEAD: u64 = 4;
 
 /// Keys that follow each other differ by `STEP`.
 pub struct Ring<V, const STEP: u64> {
@@ -30,6 +33,7 @@ impl<V, const STEP: u64> Ring<V, STEP> {
             self.resize();
         }
         self.place(key, value);
+        becalm_node::prefetch(&self.slots[self.index(key.wrapping_add(AHEAD * STEP))]);
     }
 
     pub fn get(&self, key: u64) -> Option<&V> {
