@@ -7,7 +7,7 @@
 //! - a majority's counts leave room, and the row goes on to its merge;
 //! - a majority has stored the merge.
 //!
-//! At any other reply, at its timer, at a cancellation and at a new layout, it is *handed over*: it becomes the RPC that it
+//! At any other reply, when it is late, at a cancellation and at a new layout, it is *handed over*: it becomes the RPC that it
 //! stood for, under the same id and with the same credits, and that is given the replies so far. Nothing is sent for
 //! that, and neither the row's owner nor the replicas can tell. `journal/batches.md` has the argument.
 //!
@@ -325,6 +325,18 @@ impl Caller {
         let due = env.now + row.sending.backoff;
         self.rpcs.schedule(id, due);
         Some(())
+    }
+
+    /// Puts off the timer of a row that is only as late as the others, as its RPC's would be. Returns whether it did.
+    pub(super) fn postpone_row(&mut self, now: Time, id: CorrelationId) -> bool {
+        let Some(row) = self.rpcs.row(id.rpc) else { return false };
+        let sent_at = row.sending.sent_at.expect("it has been sent");
+        let late_until = self.windows.of((row.sent.shard(), Need::Majority)).waits_until(sent_at, now);
+        if late_until > now {
+            covered("row's timer put off");
+            self.rpcs.schedule(id, late_until);
+        }
+        late_until > now
     }
 
     /// Makes a full RPC of a row. It does nothing if this is the id of no row.

@@ -218,8 +218,10 @@ impl Caller {
         self.debts.forgive(env.now);
         self.follow_switches(env);
         while let Some(id) = self.rpcs.take_due(env.now) {
-            self.hand_over(env, id.rpc);
-            self.handle_timer(env, id);
+            if !self.postpone_row(env.now, id) {
+                self.hand_over(env, id.rpc);
+                self.handle_timer(env, id);
+            }
         }
         for target in std::mem::take(&mut self.windows.backlogged) {
             self.windows.of(target).end_rest_if_due(env.now);

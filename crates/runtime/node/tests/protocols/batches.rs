@@ -294,7 +294,7 @@ fn a_queued_row_whose_client_hangs_up_is_never_sent() {
     let ids = send_together(&mut cluster, &["add i a", "add j a", "add k a"]);
     cluster.input(GATE, Input::HungUp { id: ids[1] });
     cluster.cut_links.clear();
-    assert_eq!([ids[0], ids[2]].map(|id| cluster.answer(id)), ["Done"; 2]);
+    assert_eq!(Vec::from_iter(ids.into_iter().map(|id| cluster.answer(id))), ["Done", "504", "Done"]);
     cluster.quiesce();
     assert_eq!(ask_together(&mut cluster, &["read i", "read j", "read k"]), ["open a", "open ", "open a"]);
     assert_eq!(cluster.figure(GATE, "rpcs_in_flight"), 0);
@@ -311,4 +311,26 @@ fn queued_rows_go_on_at_the_heirs_of_their_shard() {
     cluster.carry_out(&recut);
     assert_eq!(Vec::from_iter(ids.into_iter().map(|id| cluster.answer(id))), ["Done", "open a", "Done", "Done"]);
     assert_eq!(ask_together(&mut cluster, &["read i", "read j"]), ["open a"; 2]);
+}
+
+#[test]
+fn a_row_that_is_only_as_late_as_the_last_is_not_handed_over() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.drain();
+    cluster.disconnect(&SETS, &[GATE]);
+    let [_, handed_over] = rows_and_hand_overs(&cluster);
+    // The second read's replies are further apart than a hedge waits.
+    for gap in [0, 8 * MILLISECOND] {
+        let read = cluster.send("read k");
+        cluster.drain();
+        cluster.now += 30 * MILLISECOND;
+        for replica in SETS {
+            cluster.deliver_lost(replica, GATE);
+            cluster.now += gap;
+            cluster.flush(GATE);
+        }
+        assert_eq!(cluster.answer_so_far(read).as_deref(), Some("open a"));
+    }
+    assert_eq!(rows_and_hand_overs(&cluster)[1], handed_over);
 }
