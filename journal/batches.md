@@ -13,7 +13,7 @@ A second reading found ten more ways in which it could give a wrong answer. They
 2. **At the caller,** a request's read or merge of one key is a *row*: one entry of the table of RPCs, with no allocation. The first row of its kind in an iteration runs the real `Quorum::begin`.
    That quorum, without its key, is the `Sent` that the later ones share. A row ends only if a majority shows the same facts, or stores the merge. It goes from check to merge only if the counts leave room. Those tests are the quorum's own functions.
    At any other reply, its timer, a cancellation or a new layout, it is *handed over*: it becomes a copy of its `Sent`, which is given the votes so far and then the unusual reply.
-   A row never queues. Work that finds no credits, or whose key is in debt or near its limit, is a quorum from the start.
+   At first a row never queued: work that found no credits was a quorum from the start, as is work whose key is in debt or near its limit. [Rows now wait as rows](backlogs.md#waiting-for-a-credit-made-a-request-dear).
 3. **At the gateway,** compiled ends take the place of the flow inside the same task. So there is one admission, and one way to close, evict, time out or hang up a request. The flow is made only if the ends give up, and is given the outcome.
 
 ## What was chosen against

@@ -64,7 +64,8 @@ impl Cores {
         // This is repeated, because a thread that a node starts meanwhile inherits the cores of the one that starts it.
         if self.is_divided || was_divided {
             for tenant in tenants {
-                system::confine(tenant.pid, self.cores_of(tenant, tenants), self.cores_of_send_threads(), &self.all);
+                let send = tenant.gateway.map(|_| self.cores_of_send_threads());
+                system::confine(tenant.pid, self.cores_of(tenant, tenants), send, &self.all);
             }
         }
     }
@@ -110,15 +111,15 @@ mod system {
         text.split(' ').take(2).map(|nanoseconds| nanoseconds.parse().ok().map(Duration::from_nanos)).sum()
     }
 
-    /// Confines a process's main thread to `main`, any send thread to `send`, and its other threads to `others`.
-    pub fn confine(pid: u32, main: &[usize], send: &[usize], others: &[usize]) {
+    /// Confines a process's main thread to `main`, its send thread to `send` if it has one, and its other threads to `others`.
+    pub fn confine(pid: u32, main: &[usize], send: Option<&[usize]>, others: &[usize]) {
         let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
         for thread in threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
             let mut set = CpuSet::new();
-            let name = std::fs::read_to_string(format!("/proc/{pid}/task/{}/comm", thread.as_raw_pid()));
-            let cores = match name.as_deref().map(str::trim_end) {
+            let name = || std::fs::read_to_string(format!("/proc/{pid}/task/{}/comm", thread.as_raw_pid()));
+            let cores = match send {
                 _ if thread.as_raw_pid() as u32 == pid => main,
-                Ok(becalm_cluster::SEND_THREAD) => send,
+                Some(send) if name().is_ok_and(|name| name.trim_end() == becalm_cluster::SEND_THREAD) => send,
                 _ => others,
             };
             cores.iter().for_each(|&core| set.set(core));
@@ -138,7 +139,7 @@ mod system {
         None
     }
 
-    pub fn confine(_: u32, _: &[usize], _: &[usize], _: &[usize]) {}
+    pub fn confine(_: u32, _: &[usize], _: Option<&[usize]>, _: &[usize]) {}
 }
 
 #[cfg(test)]
@@ -178,7 +179,7 @@ mod tests {
         assert_eq!(rest, &all[1..]);
         let confined = std::thread::scope(|scope| {
             let confine = || {
-                system::confine(std::process::id(), all, rest, all);
+                system::confine(std::process::id(), all, Some(rest), all);
                 system::own_cores()
             };
             [becalm_cluster::SEND_THREAD, "log"].map(|name| {
