@@ -112,11 +112,12 @@ fn a_standing_queue_is_served_newest_first_and_the_rest_is_refused_in_time() {
 
 #[test]
 fn the_oldest_of_a_short_queue_are_served_just_before_they_would_be_refused() {
-    for (answers, is_rescued) in [(WORK_PER_ITERATION, true), (WORK_PER_ITERATION / 4, false)] {
+    for (backlog, is_rescued) in [(0, true), (2 * WORK_PER_ITERATION, false)] {
         let mut rig = rig();
         let (old, new) = (pool(&mut rig, WORK_PER_ITERATION + 1), pool(&mut rig, WORK_PER_ITERATION));
         let (arrived, last_call) = (rig.now, rig.now + (LONGEST_WAIT - LAST_CALL));
-        (0..answers).for_each(|_| rig.server.capacity.answers.count(before(last_call, Throughput::PERIOD)));
+        rig.server.report_backlog(backlog);
+        (0..WORK_PER_ITERATION).for_each(|_| rig.server.capacity.answers.count(before(last_call, Throughput::PERIOD)));
         for (clients, now) in [(&old, arrived), (&new, last_call)] {
             send(clients, LATER);
             sleep(REAL_WAIT);
