@@ -22,6 +22,8 @@ pub struct LeaderExchange {
     is_new_read: bool,
     /// The follower through which the last send went, if it did.
     follower: Option<NodeId>,
+    /// Whether a relay was known at the last send.
+    had_a_relay: bool,
     /// Whether a leader has acknowledged the request, or may have had it before the term changed.
     may_have_begun: bool,
     is_once: bool,
@@ -39,6 +41,7 @@ impl LeaderExchange {
             unanswered_attempts: 0,
             is_new_read: may_forward && matches!(request, LeaderRequest::Perform { op: Op::LeaderRead { .. }, .. }),
             follower: None,
+            had_a_relay: false,
             may_have_begun: false,
             is_once: matches!(request, LeaderRequest::Perform { op: Op::Once { .. }, .. }),
             was_sent: false,
@@ -62,6 +65,21 @@ impl LeaderExchange {
         self.asked == Some(node) || self.follower == Some(node)
     }
 
+    /// Whether the last send was a read that went through a follower.
+    pub fn is_with_a_follower(&self) -> bool {
+        self.follower.is_some()
+    }
+
+    /// Whether a relay has been found since the last send.
+    pub fn has_a_new_relay(&self, peers: &Peers) -> bool {
+        self.may_forward && !self.had_a_relay && peers.relay(self.group).is_some()
+    }
+
+    /// Counts a copy that was due and has been held back, so that the next one goes as far as it would have.
+    pub fn skip_attempt(&mut self) {
+        self.unanswered_attempts += 1;
+    }
+
     /// Sends the request to the leader. After a send that went unanswered, that leader must have been heard from lately.
     /// The same holds for a relay, which takes the leader's place once it has been needed.
     pub fn send(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
@@ -78,7 +96,10 @@ impl LeaderExchange {
             peers.lagged(env, follower);
         }
         let is_new_read = std::mem::take(&mut self.is_new_read);
-        match peers.relay(self.group).filter(|&relay| self.may_forward && (is_news || peers.is_working(env, relay))) {
+        let had_a_relay = std::mem::replace(&mut self.had_a_relay, peers.relay(self.group).is_some());
+        let is_untried = is_news || !had_a_relay;
+        match peers.relay(self.group).filter(|&relay| self.may_forward && (is_untried || peers.is_working(env, relay)))
+        {
             Some(relay) => {
                 covered("request sent through a relay");
                 peers.ping_leader(env, self.group);

@@ -2,6 +2,8 @@
 //!
 //! A sub-request takes credits when it is sent. It gives them back when it is answered, is told to wait, or is due to be
 //! resent. So credits are leases: nothing that is lost or ignored can keep them, and resends are bounded like all else.
+//!
+//! A repeat must also fit its window's budget, or else wait for most of a second. One that goes round a replica need not.
 
 use super::debts::{EXPENSIVE, class_of};
 use super::peers::Need;
@@ -103,7 +105,7 @@ impl Caller {
         window.give_back(std::mem::take(&mut sub_request.sending.credits));
         window.end_rest_if_due(env.now);
         let class = match rpc.owner {
-            // A coordinator works under its owner's credits.
+            // Work for others never queues, since its owner would repeat it meanwhile.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
             // These free what others hold, and must not wait behind the work that takes more.
             Some(Owner::Settlement { .. } | Owner::Thaw(..) | Owner::Watermark(..)) => URGENT,
@@ -132,7 +134,6 @@ impl Caller {
     }
 
     fn send(&mut self, env: &mut Env, id: CorrelationId) {
-        let is_forwarded = self.rpcs.get(id.rpc).is_some_and(|rpc| matches!(rpc.owner, Some(Owner::Coordinator(..))));
         let SubRequest { exchange, target, account, cost, sending } =
             self.rpcs.sub_request(id).expect("it is in flight");
         let last_sent_at = sending.sent_at.replace(env.now);
@@ -142,18 +143,14 @@ impl Caller {
             && matches!(exchange, Exchange::Quorum(quorum) if quorum.is_checking());
         sending.tries = sending.tries.saturating_add(1);
         sending.vain_tries = sending.vain_tries.saturating_add(1);
-        // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
-        let only_waits = is_forwarded && !is_first && matches!(exchange, Exchange::Leader(_));
-        let only_waits = only_waits && !planted(Bug::ForwarderResends);
         match exchange {
-            _ if only_waits => {}
             Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),
             Exchange::Quorum(quorum) => quorum.retry(env, &mut self.peers, id),
             Exchange::Leader(exchange) => exchange.send(env, &mut self.peers, id),
             Exchange::Watch(watch) => watch.send(env, id),
             Exchange::Done(_) => unreachable!("what is done is neither queued nor offered"),
         }
-        env.counts.resends += u64::from(!is_first && !only_waits);
+        env.counts.resends += u64::from(!is_first);
         sending.credits = self.windows.of(*target).take(self.debts.of(*account).last_cost.max(*cost));
         let due = env.now + exchange.stretched(sending.backoff);
         if !is_first && !is_hedge {
@@ -267,27 +264,31 @@ impl Caller {
         }
         let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
         let resend_at = sent_at.filter(|_| matches!(exchange, Exchange::Quorum(_))).map(|at| at + RESEND_DELAY);
+        let is_planted = matches!(exchange, Exchange::Leader(_))
+            && sending.backoff < LONGEST_BACKOFF
+            && planted(Bug::ForwarderResends);
+        if matches!(rpc.owner, Some(Owner::Coordinator(..))) && resend_at.is_none_or(|at| env.now >= at) && !is_planted
+        {
+            return self.await_for_another(env, id);
+        }
         let window = self.windows.of(target);
         let late_until = sent_at.map_or(Time::MIN, |sent_at| window.waits_until(sent_at, env.now));
-        // Settlements have no budget, nor has going round an absent replica.
-        let has_budget = matches!(rpc.owner, Some(Owner::Request(_) | Owner::Step(_) | Owner::Rule(_)))
-            && !self.peers.has_an_absent_replica(env, target.0);
-        // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it
-        // is sent the least, until its next packet says otherwise.
-        if sent_at.is_some_and(|sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
-            // One that answers others has a budget. Beyond that, what it leaves unanswered keeps its credits, and so holds
-            // back new work.
-            if !window.is_answering(env.now) {
-                rpc.work.sub_requests[id.sub_request as usize].sending.has_met_silence = true;
-            } else if sent_at.is_some_and(|sent_at| env.now < sent_at + LONGEST_WAIT)
-                && has_budget
-                && !window.may_repeat()
-            {
-                covered("resend over its budget");
-                return self.rpcs.schedule(id, env.now + RESEND_DELAY);
+        // A first repeat may be no copy, but the way round a replica that has died.
+        let may_go_round = sending.tries == 1 && !matches!(exchange, Exchange::Leader(it) if !it.is_with_a_follower());
+        let goes_round = may_go_round && self.peers.has_an_absent_replica(env, target.0)
+            || matches!(exchange, Exchange::Leader(it) if it.has_a_new_relay(&self.peers));
+        let has_budget = rpc.owner.is_some() && !goes_round;
+        if let Some(sent_at) = sent_at.filter(|&sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
+            let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
+            let is_silent = !window.is_answering(env.now);
+            sub_request.sending.has_met_silence |= is_silent;
+            // The window of a silent majority stays small, and so limits its copies. That of a leader is restored by each of
+            // its packets, which go on while it is swamped or cannot commit.
+            let is_free = is_silent && (may_go_round || !matches!(sub_request.exchange, Exchange::Leader(_)));
+            if has_budget && !is_free && env.now < sent_at + LONGEST_WAIT && !window.may_repeat() {
+                return self.hold_back(env, id, is_silent);
             }
-            window.timed_out(env.now);
-            window.size = window.size.min(window.most_in_silence(*env.config.tuning.credits.start()));
+            window.shrink_after_timeout(env);
         }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
@@ -296,11 +297,6 @@ impl Caller {
                 self.rpcs.schedule(id, env.now + RESEND_DELAY)
             }
             None => self.end_cancelled(env, id),
-            // By now the coordinator's owner is asking the replicas itself.
-            Some(Owner::Coordinator(..)) if sent_at.is_none() || sending.backoff == LONGEST_BACKOFF => {
-                self.cancel(env, id.rpc);
-                self.end_cancelled(env, id);
-            }
             // A hedge that is over its budget waits to be a resend.
             Some(_)
                 if let Some(resend_at) = resend_at.filter(|&at| env.now < at)
@@ -316,6 +312,25 @@ impl Caller {
             // One that was merely lost or late should not wait behind all that has come since.
             Some(_) => self.offer(env, id),
         }
+    }
+
+    /// Puts off a resend that is over its budget. It keeps its credits, and so holds back new work.
+    ///
+    /// A silent leader's shard is still sent one in each round, under those credits. That is enough to hear of an election, or
+    /// to find a relay.
+    fn hold_back(&mut self, env: &mut Env, id: CorrelationId, is_silent: bool) {
+        covered("resend over its budget");
+        let SubRequest { exchange, target, sending, .. } = self.rpcs.sub_request(id).expect("it is in flight");
+        if let (true, Exchange::Leader(exchange)) = (is_silent, exchange) {
+            let window = self.windows.of(*target);
+            if window.begins_a_round(env.now) && !env.outbox.is_carrying(id) {
+                window.shrink_after_timeout(env);
+                window.give_back(std::mem::take(&mut sending.credits));
+                return self.send(env, id);
+            }
+            exchange.skip_attempt();
+        }
+        self.rpcs.schedule(id, env.now + RESEND_DELAY)
     }
 
     /// Gives back the credits of a cancelled RPC's sub-request, which has been answered or never will be.

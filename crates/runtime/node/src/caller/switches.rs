@@ -69,6 +69,7 @@ fn group_of(need: Need) -> Option<u8> {
     match need {
         Need::Majority | Need::Rules => None,
         Need::Leader(group) | Need::NewWorkflow(group) => Some(group),
+        Need::ForOthers(group) => group,
     }
 }
 

@@ -25,9 +25,14 @@ pub const URGENT: usize = 0;
 const ANSWERS_FOR_A_REPEAT: u32 = 10;
 const SAVED_REPEATS: u32 = 256;
 
+/// How many windows a node has at each shard for its own work.
+const OWN: usize = 2 + MAX_GROUPS;
+
 pub struct Windows {
     /// The windows of each shard, by role and shard: that of its replicas, that for rules, and those of its groups' leaders.
-    all: Vec<Vec<[Window; 2 + MAX_GROUPS]>>,
+    all: Vec<Vec<[Window; OWN]>>,
+    /// Those for what a replica asks of its own shard on other nodes' behalf. Nothing waits in their queues.
+    for_others: [Window; 1 + MAX_GROUPS],
     demands: Vec<Vec<Demands>>,
     /// The windows whose queues may have entries.
     pub backlogged: Vec<Target>,
@@ -71,7 +76,9 @@ pub struct Window {
 
 impl Windows {
     pub fn new(env: &Env) -> Windows {
-        let mut windows = Windows { all: Vec::new(), demands: Vec::new(), backlogged: Vec::new() };
+        let greatest = *env.config.tuning.credits.end();
+        let for_others = std::array::from_fn(|_| Window { size: greatest, greatest, ..Window::default() });
+        let mut windows = Windows { all: Vec::new(), for_others, demands: Vec::new(), backlogged: Vec::new() };
         windows.follow_layout(env);
         windows
     }
@@ -101,7 +108,10 @@ impl Windows {
     }
 
     pub fn of(&mut self, (shard, need): Target) -> &mut Window {
-        &mut self.all[shard.tier as usize][shard.index as usize][index(need)]
+        match index(need) {
+            at @ OWN.. => &mut self.for_others[at - OWN],
+            at => &mut self.all[shard.tier as usize][shard.index as usize][at],
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Window> {
@@ -143,6 +153,7 @@ fn index(need: Need) -> usize {
         Need::Majority => 0,
         Need::Rules => 1,
         Need::Leader(group) | Need::NewWorkflow(group) => 2 + usize::from(group),
+        Need::ForOthers(group) => OWN + group.map_or(0, |group| 1 + usize::from(group)),
     }
 }
 
@@ -255,15 +266,27 @@ impl Window {
         }
     }
 
+    /// A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it is
+    /// sent the least, until it says otherwise.
+    pub fn shrink_after_timeout(&mut self, env: &Env) {
+        self.timed_out(env.now);
+        self.size = self.size.min(self.most_in_silence(*env.config.tuning.credits.start()));
+    }
+
     /// Timeouts that come together count once, since one pause of this node's own can cause any number.
-    pub fn timed_out(&mut self, now: Time) {
+    fn timed_out(&mut self, now: Time) {
         if !self.is_failing(now) {
             self.failing_since = now;
         }
         self.slowest = (LONGEST_WAIT, now + LONGEST_WAIT);
-        if now >= self.timeouts.1 + RESEND_DELAY {
+        if self.begins_a_round(now) {
             self.timeouts = (self.timeouts.0.saturating_add(1), now);
         }
+    }
+
+    /// Whether a timeout at this moment would be the first of a new round.
+    pub fn begins_a_round(&self, now: Time) -> bool {
+        now >= self.timeouts.1 + RESEND_DELAY
     }
 
     /// Whether the receiver has been tried throughout this span of time, up to `now`, and has answered nothing.

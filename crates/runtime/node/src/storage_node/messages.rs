@@ -2,7 +2,7 @@
 
 use super::StorageNode;
 use super::member::Gate;
-use crate::caller::{Caller, Owner, Responder, Work};
+use crate::caller::{Caller, Responder};
 use crate::clocks::Reading;
 use crate::env::Env;
 use crate::prefetch::{Group, in_groups};
@@ -121,13 +121,8 @@ impl StorageNode {
                 caller.coordinate(env, node, correlation_id, key, request, allowed)
             }
             Message::Forward(correlation_id, Forwarded::Leader(request)) if self.follows(request.group) => {
-                env.outbox.send(node, &Message::NotLeader(correlation_id));
                 let group = GroupId { shard: self.lifecycle.shard, index: request.group };
-                env.outbox.send(node, &Message::RelayedGrant(group.index, caller.grant_of(group)));
-                if let Ok(request) = postcard::from_bytes(request.request) {
-                    covered("follower forwarded a request");
-                    caller.begin(env, Owner::Coordinator(node, correlation_id), Work::forwarded(env, group, &request));
-                }
+                caller.forward(env, node, correlation_id, group, request.request)
             }
             Message::Forward(correlation_id, Forwarded::Read(read)) => {
                 self.pass_read_on(env, caller, node, correlation_id, read)
