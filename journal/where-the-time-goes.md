@@ -209,3 +209,12 @@ A request cost 460 µs and 3.3 packets between nodes, since 21 nodes on each mac
 | Six quiet machines pass 80,000/s each, and thirty as they come miss at 17,000 each. In every run on thirty, some host took a quarter or more, and every stock read and checkout may meet it | The tail is the limit, and not the CPU. Moving leaders within a cell is not enough where two or three of its machines are slow. Shards would have to leave them |
 | A quarter of the rate still takes two thirds of the CPU and 60% of the packets. A round trip takes 8 to 12 ms, where 2 is the least | The cost is for each turn and link, and not for each request. Fewer links would help, and hubs within a cell did not |
 | At 2,000,000/s a request costs 66 µs, within twice the limit, and a quarter of the cores are idle. Yet each loop waits for a core for a fifth of the time | Why they wait beside idle cores was not traced. Probably they all wake at once, on cores that the host must first give back |
+
+## With bounded copies
+Since those runs, [work for others is bounded, and copies for a silent leader have a budget](copies-for-a-slow-shard.md). That was shown only in scripted tests. One computer has no tunnel, no stolen time and a quarter of the rate.
+
+**The questions:**
+1. On six machines, do the scorecard's rows 1, 4 and 5 hold, and a cold start, and a split under load? Only the first has a valid run.
+2. Do over 600 nodes pass 250,000 a second in a flash sale, with 40 million carts, if each machine has only the nine nodes that suit it? That takes 69 machines.
+3. On 30 machines as they come, does a slow cell still collapse at 2,000,000 requests a second? If not, what do a power cut and a lost zone do? What is the highest rate that passes?
+4. Do twelve machines keep 80% of three machines' rate for each core?
