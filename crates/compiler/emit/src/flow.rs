@@ -21,7 +21,12 @@ impl Emitter<'_> {
         let mut statements = TokenStream::new();
         let mut last = TokenStream::new();
         for operation in &block.operations {
-            statements.extend([last, self.comment(operation.step.span), schedule(operation), other_calls(operation)]);
+            statements.extend([
+                last,
+                self.comment(operation.step.span),
+                self.schedule(operation),
+                other_calls(operation),
+            ]);
             last = self.operation(operation);
         }
         let Some(end) = block.answer else { return (statements, last) };
@@ -148,23 +153,25 @@ impl Emitter<'_> {
         }
     }
 
+    /// The statement that tells the runtime how the passes have rewritten an operation, if it needs to know.
+    fn schedule(&self, Operation { rewrites, then_reads, .. }: &Operation) -> TokenStream {
+        let then_reads = then_reads.map(|state| self.constants.table(state));
+        let fields = Vec::from_iter(rewrites.iter().filter_map(|pass| match pass {
+            Pass::FenceAtOnce => Some(quote!(fence_at_once: true)),
+            Pass::AnswerWithDecision => Some(quote!(answer_with_decision: true)),
+            Pass::SkipCommitWait => Some(quote!(skip_commit_wait: true)),
+            Pass::JointReads => then_reads.as_ref().map(|table| quote!(then_reads: Some(#table))),
+            Pass::RulesOnDeltas | Pass::CompiledEnds => None,
+        }));
+        if fields.is_empty() {
+            return TokenStream::new();
+        }
+        quote!(cx.schedule(Schedule { #(#fields,)* ..Schedule::default() });)
+    }
+
     pub fn comment(&mut self, span: Span) -> TokenStream {
         self.printer.quote(self.source.text, span)
     }
-}
-
-/// The statement that tells the runtime how the passes have rewritten an operation, if they have.
-fn schedule(Operation { rewrites, .. }: &Operation) -> TokenStream {
-    if rewrites.is_empty() || *rewrites == [Pass::CompiledEnds] {
-        return TokenStream::new();
-    }
-    let fields = rewrites.iter().map(|pass| match pass {
-        Pass::FenceAtOnce => quote!(fence_at_once),
-        Pass::AnswerWithDecision => quote!(answer_with_decision),
-        Pass::SkipCommitWait => quote!(skip_commit_wait),
-        Pass::RulesOnDeltas | Pass::CompiledEnds => unreachable!("this pass rewrites no workflow"),
-    });
-    quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });)
 }
 
 /// The statement that tells the runtime what other calls the workflow might make in place of this one, if any.

@@ -11,7 +11,7 @@ use becalm_ir::{End, Outcome, Step};
 use serde::Serialize;
 
 use crate::Mechanism::{Fold, Increment, LeaderRead, MajorityMerge, MajorityRead, Settle, Take};
-use crate::{Action, Awaited, Block, Commit, Handler, Message, Operation, Plan, Sent};
+use crate::{Action, Awaited, Block, Commit, Handler, Message, Operation, Pass, Plan, Sent};
 
 /// The most hops on any chain of events that each wait for the one before, and the most syncs on any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -22,6 +22,9 @@ pub struct Latency {
 
 /// A leader sends an entry to its followers, which sync it while the leader does, and acknowledge it.
 pub(crate) const COMMIT: Latency = Latency { hops: 2, syncs: 1 };
+
+/// A joint read goes to a follower, from there to the leader, and back.
+const JOINT_READ: Latency = Latency { hops: 3, syncs: 0 };
 
 /// One way through a request's flow.
 #[derive(Clone)]
@@ -85,6 +88,10 @@ struct Timeline {
 impl Timeline {
     /// `outcome` is that of the arm by which the path leaves the operation, if it does.
     fn perform(&mut self, operation: &Operation, outcome: Option<&Outcome>) {
+        if operation.rewrites.contains(&Pass::JointReads) {
+            self.now = self.now + operation.then_reads.map_or(Latency::default(), |_| JOINT_READ);
+            return;
+        }
         // With several keys, the others may still be written.
         let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
         let is_in_a_workflow = operation.commit != Commit::Nothing;

@@ -175,6 +175,7 @@ impl<'a> Lowering<'a> {
             messages,
             arms,
             rewrites: Vec::new(),
+            then_reads: None,
             other_calls: OtherCalls::default(),
         }
     }

@@ -28,6 +28,8 @@ pub struct Operation<'a> {
     pub arms: Vec<Arm<'a>>,
     /// The passes that have changed the operation. A workflow's code hands them to the runtime as a `Schedule`.
     pub rewrites: Vec<Pass>,
+    /// For the first of two joint reads, the state of the second.
+    pub then_reads: Option<StateId>,
     /// For a call, what others the workflow might make instead.
     pub other_calls: OtherCalls,
 }
@@ -199,6 +201,10 @@ impl<'a> Operation<'a> {
 }
 
 impl<'a> Action<'a> {
+    pub fn is_pure(&self) -> bool {
+        matches!(self, Action::Let { .. } | Action::Narrow { .. } | Action::If { .. })
+    }
+
     /// The state and keys that the action itself names. A `Settle` reaches those of its holds.
     pub fn place(&self) -> Option<Place<'a>> {
         match *self {

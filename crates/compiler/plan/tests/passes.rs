@@ -122,3 +122,33 @@ fn each_pass_shortens_a_checkout() {
         assert_eq!([latency(&explanation, ""), latency(&explanation, "declined")], [confirmed, declined], "{passes:?}");
     }
 }
+
+#[test]
+fn two_reads_are_joint_only_if_a_lattice_that_only_grows_leads_straight_to_a_leaders_read_of_the_same_key() {
+    let program = |replicas: usize, first: &str, between: &str, second: &str| {
+        format!(
+            r#"role Desk by id: Text, replicas {replicas}
+            role Hall by id: Text, replicas 3
+            state units at Desk: Bounded
+            state seats at Hall: Bounded
+            state seen at Desk: Set<Text>
+            state notes at Desk: Set<Text> expires after 30 days at Desk ordered "a late note"
+            request look(id: Text, other: Text) = POST "/looks/{{id}}"
+            look |> read {first} as a ordered "now" {between} |> read {second} as b ordered "now" |> reply {{ a, b }}"#
+        )
+    };
+    for (replicas, first, between, second, hops) in [
+        (3, "seen[id]", "", "units[id]", 3),
+        (3, "seen[id]", "|> if count(a) == 0 => reply { a, b: 0 }", "units[id]", 3),
+        (5, "seen[id]", "", "units[id]", 6),
+        (3, "seen[id]", "", "units[other]", 6),
+        (3, "seen[id]", "", "seats[id]", 6),
+        (3, "notes[id]", "", "units[id]", 6),
+        (3, "units[id]", "", "seen[id]", 6),
+        (3, "seen[id]", "", "seen[id]", 4),
+        (3, "seen[id]", "|> merge 1 into units[id] by other", "units[id]", 10),
+    ] {
+        let source = program(replicas, first, between, second);
+        assert_eq!(latency(&explained(&source, Passes::ALL), "").0, hops, "{source}");
+    }
+}

@@ -39,6 +39,8 @@ bugs! {
     HoldsNotCounted,
     IncrementCountedTwice,
     LeaderReadUnconfirmed,
+    JointReadOfOneReplica,
+    JointReadTrustsNewFacts,
     NewKeyOnRetry,
     InheritedCallIsNotInDoubt,
     RetryByOwnClock,

@@ -62,6 +62,10 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                 }
                 Trace::MergeGranted { run, step } => (run, format!("had room for its merge at step {step}")),
                 Trace::CommittedByOperator { run, take } => (run, format!("has its take of step {take} committed")),
+                Trace::Testified { rpc } => {
+                    return format!("    node {} testifies for joint read {rpc:x}", process.node);
+                }
+                Trace::ReadJointly { run, rpc } => (run, format!("had that from joint read {rpc:x}")),
                 Trace::Cancelled { run, .. } => (run, "is cancelled".to_owned()),
                 Trace::FencedToExpire(_) => unreachable!("the history has only the traces of runs"),
                 Trace::Finished { run } => (run, "is over".to_owned()),

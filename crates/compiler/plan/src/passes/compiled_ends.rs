@@ -10,7 +10,7 @@
 
 use becalm_ir::End;
 
-use crate::{Action, Block, Operation, Pass, Plan, any_operation};
+use crate::{Action, Block, Pass, Plan, any_operation};
 
 pub fn run(plan: &mut Plan) {
     for index in 0..plan.gateway.len() {
@@ -22,8 +22,7 @@ pub fn run(plan: &mut Plan) {
 
 /// The index of the block's one step that is not pure, if the condition holds.
 fn only_step(plan: &Plan, Block { operations, answer }: &Block) -> Option<usize> {
-    let is_pure = |it: &Operation| matches!(it.action, Action::Let { .. } | Action::Narrow { .. } | Action::If { .. });
-    let mut others = operations.iter().enumerate().filter(|(_, it)| !is_pure(it));
+    let mut others = operations.iter().enumerate().filter(|(_, it)| !it.action.is_pure());
     let (Some((index, operation)), None, Some(End::Reply { .. })) = (others.next(), others.next(), answer) else {
         return None;
     };

@@ -1,4 +1,4 @@
-//! The optimiser. Each pass removes one kind of wait from workflows, or work from rules or requests, and its file says
+//! The optimiser. Each pass removes one kind of wait from workflows, or waits or work from rules or requests, and its file says
 //! why that keeps the meaning. The passes do not depend on each other.
 //!
 //! A pass on workflows changes only when things are written and awaited. It never changes what the journal says or in
@@ -8,6 +8,7 @@
 mod answer_with_decision;
 mod compiled_ends;
 mod fence_at_once;
+mod joint_reads;
 mod rules_on_deltas;
 mod skip_commit_wait;
 
@@ -20,11 +21,18 @@ pub enum Pass {
     SkipCommitWait,
     RulesOnDeltas,
     CompiledEnds,
+    JointReads,
 }
 
 impl Pass {
-    pub const ALL: [Pass; 5] =
-        [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait, Pass::RulesOnDeltas, Pass::CompiledEnds];
+    pub const ALL: [Pass; 6] = [
+        Pass::FenceAtOnce,
+        Pass::AnswerWithDecision,
+        Pass::SkipCommitWait,
+        Pass::RulesOnDeltas,
+        Pass::CompiledEnds,
+        Pass::JointReads,
+    ];
 
     /// The name that `--no-optimise` takes.
     pub fn name(self) -> &'static str {
@@ -34,6 +42,7 @@ impl Pass {
             Pass::SkipCommitWait => "skip-commit-wait",
             Pass::RulesOnDeltas => "rules-on-deltas",
             Pass::CompiledEnds => "compiled-ends",
+            Pass::JointReads => "joint-reads",
         }
     }
 
@@ -45,6 +54,7 @@ impl Pass {
             Pass::SkipCommitWait => "the flow goes on without waiting for counters to hear of the commit",
             Pass::RulesOnDeltas => "the rule runs on the new facts of a field, and not on all of them",
             Pass::CompiledEnds => "the request is parsed and answered with no flow, unless it leaves its main line",
+            Pass::JointReads => "both reads go in one message, through a follower to the leader",
         }
     }
 
@@ -55,6 +65,7 @@ impl Pass {
             Pass::SkipCommitWait => self.rewrite_workflows(plan, skip_commit_wait::rewrite),
             Pass::RulesOnDeltas => rules_on_deltas::run(plan),
             Pass::CompiledEnds => compiled_ends::run(plan),
+            Pass::JointReads => joint_reads::run(plan),
         }
     }
 

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use crate::{Bytes, Facts, Flow, LastRead, Micros, Op, Outcome, Reply, SECOND, Settings, StepId, Time};
 
-/// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are
+/// What the optimiser has proved that a flow need not wait for at one operation. It changes when journal entries are
 /// written and awaited, and never what they say. The default waits for everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Schedule {
@@ -17,6 +17,8 @@ pub struct Schedule {
     pub answer_with_decision: bool,
     /// The flow goes on from this `Settle` without waiting for counters to hear of its commits.
     pub skip_commit_wait: bool,
+    /// A leader's read of this table, at the same role and key, follows this `Read`. So a gateway may ask for both at once.
+    pub then_reads: Option<crate::TableId>,
 }
 
 /// The steps of the calls that a workflow may have made in place of one of its calls, in what a forced recovery forgot.

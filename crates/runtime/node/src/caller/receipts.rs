@@ -54,7 +54,7 @@ impl Caller {
                 sending.receipts |= 1 << from.replica_index;
                 quorum.has_majority_with(env, sending.receipts)
             }
-            Exchange::Leader(_) => true,
+            Exchange::Leader(_) | Exchange::Joint(_) => true,
             Exchange::Quorum(_) | Exchange::Watch(_) | Exchange::Done(_) => false,
         };
         if is_enough {

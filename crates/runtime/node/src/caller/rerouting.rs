@@ -73,7 +73,7 @@ impl SubRequest {
     }
 
     /// Turns to the present owner of the keys, and returns the further sub-requests that are needed if there are several.
-    /// Returns `None` if the request was about the retired group itself.
+    /// Returns `None` if the request was about the retired group itself, or is only an attempt.
     fn reroute(&mut self, env: &mut Env, id: CorrelationId) -> Option<Vec<SubRequest>> {
         // What has been sent may have been stored, so its request can never be refused.
         let sending = Sending { sent_at: self.sending.sent_at, ..Sending::NEW };
@@ -86,6 +86,7 @@ impl SubRequest {
                 quorum.turn_to_heir(env, sending.sent_at.map(|_| id));
                 self.target.0 = quorum.shard();
             }
+            Exchange::Joint(_) => return None,
             Exchange::Watch(watch) => self.target.0 = watch.shard(env),
             Exchange::Leader(exchange) => {
                 further.extend(route_again(env, exchange)?.sub_requests);

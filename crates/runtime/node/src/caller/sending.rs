@@ -104,6 +104,10 @@ impl Caller {
         let (debt, window) = (self.debts.of(sub_request.account), self.windows.of(sub_request.target));
         window.give_back(std::mem::take(&mut sub_request.sending.credits));
         window.end_rest_if_due(env.now);
+        if let (Exchange::Joint(exchange), Some(_)) = (&sub_request.exchange, sub_request.sending.sent_at) {
+            exchange.give_up(env, &mut self.peers);
+            return self.end_early(env, id.rpc, crate::wire::JointRead::DECLINED);
+        }
         let class = match rpc.owner {
             // Work for others never queues, since its owner would repeat it meanwhile.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
@@ -147,6 +151,7 @@ impl Caller {
             Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),
             Exchange::Quorum(quorum) => quorum.retry(env, &mut self.peers, id),
             Exchange::Leader(exchange) => exchange.send(env, &mut self.peers, id),
+            Exchange::Joint(exchange) => exchange.send(env, id),
             Exchange::Watch(watch) => watch.send(env, id),
             Exchange::Done(_) => unreachable!("what is done is neither queued nor offered"),
         }

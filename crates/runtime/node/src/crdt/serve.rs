@@ -6,7 +6,7 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::Key;
 use crate::storage::{Disk, Slot};
 use crate::wire::{CorrelationId, Count, FromReplica, Message, Nomination, Phase, SealPayload, ToReplica};
-use crate::{FencingToken, NodeId, Seen, TableId, TableKind};
+use crate::{FactsRef, FencingToken, NodeId, Seen, TableId, TableKind};
 
 impl Replica {
     /// Handles a caller's request for one stored key. A replica that is catching up applies new writes, but acknowledges none.
@@ -198,6 +198,16 @@ impl Replica {
             }
             _ => self.reply(env, key, (to, correlation_id), reply, durable),
         }
+    }
+
+    /// The facts with which [`Replica::serve`] would answer a read now, if the key is open. They may not be durable yet.
+    pub fn open_facts<'d>(&mut self, disk: &'d mut Disk, key: &Key) -> Option<FactsRef<'d>> {
+        if !disk.keys.owns(key) || disk.lacks_room_for(key, false) || !self.is_audited(disk, key) {
+            return None;
+        }
+        self.large.write_back(&mut disk.cache, key);
+        let stored = StoredValue::decode(disk.cache.get(key));
+        stored.phase.is_open().then_some(stored.facts)
     }
 
     /// Sends a reply at once if what it says is `durable`, and otherwise after the next sync.

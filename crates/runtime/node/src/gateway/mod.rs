@@ -7,6 +7,7 @@
 mod clock;
 mod code;
 mod isolation;
+mod joint_reads;
 mod live;
 mod refusals;
 mod reopenings;
@@ -68,6 +69,7 @@ pub struct Gateway {
     pub reopenings: Reopenings,
     pub live: live::LiveRequests,
     scratch: Scratch,
+    read_ahead: Option<joint_reads::ReadAhead>,
 }
 
 struct Task {
@@ -106,6 +108,7 @@ enum Stage {
 enum TaskWait {
     Nothing,
     Read(RpcId),
+    JointRead(Box<joint_reads::Reads>),
     Write(RpcId),
     /// A `once` at a held shard only asks for its answer. `work` follows if there is none, and the shard has been resumed.
     Inquiry {
@@ -145,6 +148,7 @@ impl Gateway {
             reopenings: Reopenings::default(),
             live: Default::default(),
             scratch: Default::default(),
+            read_ahead: None,
         };
         gateway.follow_later_versions(&[]);
         gateway
@@ -275,7 +279,9 @@ impl Gateway {
         }
         let (_, mut task) = entry.remove();
         let waited_for = std::mem::replace(&mut task.waits, TaskWait::Nothing);
-        if outcome == Outcome::Unavailable
+        if let TaskWait::JointRead(reads) = waited_for {
+            return self.finish_joint_read(env, caller, (id, task), *reads, outcome);
+        } else if outcome == Outcome::Unavailable
             && let TaskWait::Inquiry { work, .. } = waited_for
         {
             if work.as_inquiry(env, caller).is_some() {
@@ -334,6 +340,9 @@ impl Gateway {
         task.note_what_was_supplied(env, id);
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
+        if let Some(outcome) = self.take_read_ahead(env, id, step, &op) {
+            return self.resume(env, caller, id, task, Some(outcome));
+        }
         task.keys_merged = match &op {
             Op::Merge { writes, .. } => writes.len(),
             Op::Increment { increments, .. } => increments.len(),
@@ -343,7 +352,9 @@ impl Gateway {
         task.is_erasable = op.table().is_some_and(|table| env.lifespans.is_erasable(table));
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
         let when_held = if task.is_erasable && !writes { WhenHeld::GivesUp } else { WhenHeld::GoesOn };
-        if let Some(one) = OneKey::of(env, &op)
+        if let Some(waits) = task.begin_joint_read(env, caller, id, &op) {
+            task.waits = waits;
+        } else if let Some(one) = OneKey::of(env, &op)
             && (!writes || task.wrote || task.reachability(env, caller, [one.target()]) == Reachability::Yes)
             && let Some(rpc) = caller.begin_row(env, id, &one, when_held)
         {
@@ -512,6 +523,7 @@ impl Task {
     fn rpc(&self) -> Option<RpcId> {
         match self.waits {
             TaskWait::Read(rpc) | TaskWait::Write(rpc) | TaskWait::Inquiry { rpc, .. } => Some(rpc),
+            TaskWait::JointRead(ref reads) => Some(reads.rpc),
             TaskWait::Nothing | TaskWait::Probe { .. } => None,
         }
     }

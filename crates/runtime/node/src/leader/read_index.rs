@@ -46,6 +46,8 @@ pub struct PendingRead {
 
 pub enum Wanted {
     Key(Bytes),
+    /// The key of a joint read, with the lattice that has been read and its facts.
+    KeyAfter(Bytes, TableId, crate::Facts),
     /// A page of an export, from this hash on.
     Page(u64),
     /// The answers and the workflows at a role's key, from this hash on.
@@ -128,6 +130,10 @@ impl ReadIndex {
 impl PendingRead {
     fn size(&self) -> usize {
         size_of::<PendingRead>()
-            + if let Wanted::Key(key) | Wanted::Requests(_, key, _) = &self.wanted { key.len() } else { 0 }
+            + match &self.wanted {
+                Wanted::Key(key) | Wanted::Requests(_, key, _) => key.len(),
+                Wanted::KeyAfter(key, _, facts) => key.len() + facts.view().bytes().len(),
+                Wanted::Page(_) => 0,
+            }
     }
 }

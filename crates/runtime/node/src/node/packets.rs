@@ -5,8 +5,8 @@ use crate::caller::{Answer, Responder};
 use crate::prefetch::{GROUP, Group, in_groups};
 use crate::sim_hooks::covered;
 use crate::wire::{
-    Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, RowAnswer, ToReplica, close_packet,
-    open_packet,
+    Decider, Forwarded, FromReplica, Header, JointRead, Message, PeerMessage, Piece, RowAnswer, ToReplica,
+    close_packet, open_packet,
 };
 use crate::{Effect, FactsRef, GroupId, NodeId};
 
@@ -113,6 +113,16 @@ impl Node {
                 caller.handle_reply(env, from, correlation_id, reply)
             }
             (Message::Answers(batch), Some(from), _) => self.handle_answers(from, batch),
+            // No packet of this node's has reached that leader with the read, so it may not know that it has been rolled back.
+            (Message::Outcome(correlation_id, _), Some(from), _)
+                if self.rollback_detector.last_seen(node).is_beyond(&header.progress)
+                    && caller.is_joint_read(correlation_id) =>
+            {
+                caller.handle_answer(env, from, correlation_id, Answer::Outcome(JointRead::DECLINED))
+            }
+            (Message::Forward(correlation_id, Forwarded::JointRead(read)), _, Some(storage_node)) => {
+                storage_node.pass_joint_read_on(env, caller, &self.rollback_detector, (node, correlation_id), read)
+            }
             (Message::Outcome(correlation_id, outcome), Some(from), _) => {
                 caller.handle_answer(env, from, correlation_id, Answer::Outcome(outcome))
             }

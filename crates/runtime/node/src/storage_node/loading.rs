@@ -2,6 +2,7 @@
 
 use super::StorageNode;
 use crate::NodeId;
+use crate::consensus::Name;
 use crate::env::Env;
 use crate::prefetch::Group;
 use crate::storage::ColdKeys;
@@ -54,6 +55,13 @@ impl StorageNode {
             {
                 leader.prefetch_for(&self.disk, &request, keys);
             }
+        } else if let Message::Forward(_, Forwarded::JointRead(read)) = message {
+            keys.push(self.disk.keys.lattice(read.lattice, read.key));
+        } else if let Message::Peer(message) = message
+            && let PeerMessage::Group(_, GroupMessage::JointRead { read, .. }) = &**message
+        {
+            keys.push(self.disk.keys.lattice(read.lattice, read.key));
+            keys.push(Name::Value(&read.key.into()).key(&self.disk, read.table));
         } else if let Message::Peer(message) = message
             && let PeerMessage::Repair { entries, .. }
             | PeerMessage::Hand { entries, .. }
@@ -99,7 +107,11 @@ fn caller_of(from: NodeId, message: &Message) -> Option<(NodeId, CorrelationId)>
     match *message {
         Message::ToReplica(id, ..) | Message::ToLeader(id, _) | Message::Forward(id, _) => Some((from, id)),
         Message::Peer(ref message)
-            if let PeerMessage::Group(_, GroupMessage::Read { caller, correlation_id, .. }) = **message =>
+            if let PeerMessage::Group(
+                _,
+                GroupMessage::Read { caller, correlation_id, .. }
+                | GroupMessage::JointRead { caller, correlation_id, .. },
+            ) = **message =>
         {
             Some((caller, correlation_id))
         }

@@ -56,7 +56,7 @@ impl Member {
                 let confirmed = PeerMessage::Group(group.id.index, GroupMessage::Confirmed { term, round });
                 env.outbox.send(from.node, &Message::from(confirmed));
             }
-            GroupMessage::Confirm { .. } | GroupMessage::Read { .. } => {}
+            GroupMessage::Confirm { .. } | GroupMessage::Read { .. } | GroupMessage::JointRead { .. } => {}
             GroupMessage::Confirmed { term, round } => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
                     leader.handle_confirmed(lifecycle, group, sender, round, from.header.clock);

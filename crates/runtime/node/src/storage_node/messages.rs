@@ -159,7 +159,7 @@ impl StorageNode {
         }
     }
 
-    fn prepare_to_serve(&mut self, env: &mut Env, caller: &mut Caller) {
+    pub(super) fn prepare_to_serve(&mut self, env: &mut Env, caller: &mut Caller) {
         self.replica.follow_incarnations(&self.lifecycle.identity.incarnations);
         self.replica.reservations.founding = self.lifecycle.identity.founding.nonce;
         self.replica.audit.follow(env, &mut self.disk, caller, self.lifecycle.identity.founding.nonce);
@@ -289,6 +289,9 @@ impl StorageNode {
             PeerMessage::Group(group, GroupMessage::Read { term, caller: reader, correlation_id, request }) => {
                 let read = ToLeader { group, request };
                 self.handle_passed_read(env, caller, (their_incarnation, term), (reader, correlation_id), read)
+            }
+            PeerMessage::Group(_, GroupMessage::JointRead { caller: reader, correlation_id, read, testimony }) => {
+                self.handle_joint_read(env, caller, (their_incarnation, testimony), (reader, correlation_id), read)
             }
             PeerMessage::Group(index, message) => self.handle_group_message(env, from, index, message),
             _ => {}

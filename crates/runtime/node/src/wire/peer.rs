@@ -104,6 +104,14 @@ pub enum GroupMessage<'a> {
         #[serde(with = "serde_bytes")]
         request: &'a [u8],
     },
+    /// A follower passes on a caller's joint read.
+    JointRead {
+        caller: crate::NodeId,
+        correlation_id: super::CorrelationId,
+        #[serde(borrow)]
+        read: super::JointRead<'a>,
+        testimony: super::Testimony,
+    },
 }
 
 /// The fingerprints of a bucket's stored values, one for each, in ascending order.

@@ -169,6 +169,8 @@ impl<'h> Runs<'h> {
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
         let mut last_found_sealed = BTreeMap::new();
+        // The first and the last testimony for each joint read. There are several only if it was copied, or needed a round.
+        let mut testimonies = BTreeMap::<u64, (Moment, Moment)>::new();
         let (mut founded_shards, mut stranded) = (BTreeSet::new(), BTreeSet::new());
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
@@ -205,6 +207,20 @@ impl<'h> Runs<'h> {
                     if let (Op::Seal { table, key }, Outcome::Sealed | Outcome::Expired) = (last.op, outcome) {
                         last.shares_an_outcome =
                             last_found_sealed.insert((process, table, key), moment) > Some(last.began);
+                    }
+                }
+                Entry::Traced(_, Trace::Testified { rpc }) => {
+                    testimonies.entry(*rpc).or_insert((moment, moment)).1 = moment
+                }
+                // The first read must have been over at the testimony, and the second must have come after it.
+                Entry::Traced(_, Trace::ReadJointly { run, rpc }) => {
+                    let step = performed.get_mut(run).and_then(|steps| steps.last_mut());
+                    let Some(((_, step), &(first, last))) = step.zip(testimonies.get(rpc)) else {
+                        return Err(Violation::new("a joint read has a testimony", format!("@{moment}")));
+                    };
+                    match step.op {
+                        Op::Read { .. } => step.ended = last,
+                        _ => step.began = first,
                     }
                 }
                 Entry::Traced(_, Trace::Admitted { run, step, version, key, identity, event }) => {

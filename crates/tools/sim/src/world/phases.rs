@@ -20,6 +20,8 @@ const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
 const QUIET_PERIOD: Micros = 3 * SECOND;
 /// What nodes do once a second, or once in a term, that takes a sync or a Raft entry, which a request may then have to wait behind.
 const HOUSEKEEPING: [&str; 3] = ["clock saved", "watermark asked for", "term saved"];
+/// What a request needs only if its key is nearly full, or has just changed. The plan counts neither.
+const DETOURS: [&str; 2] = ["counts left no room", "joint read waited for a round"];
 
 impl World<'_> {
     pub fn run(&mut self, measure_idling: bool) -> Result<(), Violation> {
@@ -79,7 +81,7 @@ impl World<'_> {
     }
 
     /// Sends the requests one at a time and with no fault, each after any that does not wait has been answered. Returns
-    /// the attempts that met some [`HOUSEKEEPING`], or whose key was nearly full.
+    /// the attempts that met some [`HOUSEKEEPING`], or took one of the [`DETOURS`].
     pub fn run_one_by_one(&mut self) -> Result<Vec<RequestId>, Violation> {
         self.nodes().for_each(|node| self.start(node));
         self.converge("a new cluster forms")?;
@@ -97,7 +99,7 @@ impl World<'_> {
             self.wait("leaders become known", LIVENESS_TIMEOUT, |world| world.unknown_leader())?;
             self.schedule_request(request, vec![self.now]);
             self.poll_after(10 * MILLISECOND)?;
-            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || *path == "counts left no room") {
+            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || DETOURS.contains(path)) {
                 disturbed.push(self.clients.attempts);
             }
         }

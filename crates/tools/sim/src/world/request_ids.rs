@@ -44,6 +44,7 @@ impl RequestIds {
             Effect::Trace(
                 Trace::Supplied { run: Run::Request(id), .. }
                 | Trace::Began { run: Run::Request(id), .. }
+                | Trace::ReadJointly { run: Run::Request(id), .. }
                 | Trace::Ended { run: Run::Request(id), .. },
             ) => *id = self.attempts[id],
             _ => {}
