@@ -1,6 +1,6 @@
 //! The caller's side of a joint read, whose rule is in [`crate::storage_node`].
 //!
-//! It is only an attempt, and is sent once. Whatever would have it sent again ends it as declined, and its owner then makes the
+//! It is only an attempt, and is sent once. Whatever would have it sent again ends it with `Unavailable`, and its owner then makes the
 //! two reads in turn. So every hard case keeps its one implementation, and the lattice's read still needs no leader.
 
 use super::debts::{Account, class_of};
@@ -19,6 +19,7 @@ pub struct JointExchange {
     key: Bytes,
     follower: NodeId,
     leader: NodeId,
+    is_declined: bool,
 }
 
 impl JointExchange {
@@ -31,13 +32,18 @@ impl JointExchange {
         self.follower == node || self.leader == node
     }
 
-    pub fn handle_answer(answer: Answer) -> SubRequestStatus {
-        SubRequestStatus::Done(if let Answer::Outcome(outcome) = answer { outcome } else { JointRead::DECLINED })
+    /// Only an outcome shows the leader's window that its receiver answers, so anything else ends the read as a timeout does.
+    pub fn handle_answer(&mut self, answer: Answer) -> SubRequestStatus {
+        if let Answer::Outcome(outcome) = answer {
+            return SubRequestStatus::Done(outcome);
+        }
+        self.is_declined = true;
+        SubRequestStatus::Woken
     }
 
     /// Has later reads go around the follower, unless there is other news that explains why this one has had no answer.
     pub fn give_up(&self, env: &Env, peers: &mut Peers) {
-        if peers.leader(self.group) == Some(self.leader) {
+        if !self.is_declined && peers.leader(self.group) == Some(self.leader) {
             peers.lagged(env, self.follower);
         }
     }
@@ -72,7 +78,15 @@ impl Caller {
         let [(of_replicas, first_account), (target, account)] = sides;
         self.count_demand(env, of_replicas, request);
         env.counts.joint_reads += 1;
-        let exchange = Exchange::Joint(JointExchange { group, lattice, table, key: key.clone(), follower, leader });
+        let exchange = Exchange::Joint(JointExchange {
+            group,
+            lattice,
+            table,
+            key: key.clone(),
+            follower,
+            leader,
+            is_declined: false,
+        });
         let work = Work::new([SubRequest { exchange, target, account, cost: 1, sending: Sending::NEW }]);
         Some((self.begin(env, Owner::Request(request), work), first_account))
     }

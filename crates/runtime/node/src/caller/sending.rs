@@ -106,7 +106,7 @@ impl Caller {
         window.end_rest_if_due(env.now);
         if let (Exchange::Joint(exchange), Some(_)) = (&sub_request.exchange, sub_request.sending.sent_at) {
             exchange.give_up(env, &mut self.peers);
-            return self.end_early(env, id.rpc, crate::wire::JointRead::DECLINED);
+            return self.end_early(env, id.rpc, Outcome::Unavailable);
         }
         let class = match rpc.owner {
             // Work for others never queues, since its owner would repeat it meanwhile.

@@ -19,7 +19,7 @@ impl Leader {
         let cx = &mut parts.with(&mut self.links);
         let fits = cx.env.table(table).is_some_and(|it| matches!(it.kind, TableKind::Bounded | TableKind::Ordered));
         if !fits || cx.env.group_of(table, key) != self.group {
-            cx.env.outbox.send(from, &Message::Outcome(correlation_id, JointRead::DECLINED));
+            cx.env.outbox.send(from, &Message::NotLeader(correlation_id));
         } else if is_confirmed {
             cx.answer_joint_read((from, correlation_id), [lattice, table], &key.into(), facts);
         } else {

@@ -5,8 +5,8 @@ use crate::caller::{Answer, Responder};
 use crate::prefetch::{GROUP, Group, in_groups};
 use crate::sim_hooks::covered;
 use crate::wire::{
-    Decider, Forwarded, FromReplica, Header, JointRead, Message, PeerMessage, Piece, RowAnswer, ToReplica,
-    close_packet, open_packet,
+    Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, RowAnswer, ToReplica, close_packet,
+    open_packet,
 };
 use crate::{Effect, FactsRef, GroupId, NodeId};
 
@@ -118,7 +118,7 @@ impl Node {
                 if self.rollback_detector.last_seen(node).is_beyond(&header.progress)
                     && caller.is_joint_read(correlation_id) =>
             {
-                caller.handle_answer(env, from, correlation_id, Answer::Outcome(JointRead::DECLINED))
+                caller.handle_answer(env, from, correlation_id, Answer::NotLeader)
             }
             (Message::Forward(correlation_id, Forwarded::JointRead(read)), _, Some(storage_node)) => {
                 storage_node.pass_joint_read_on(env, caller, &self.rollback_detector, (node, correlation_id), read)

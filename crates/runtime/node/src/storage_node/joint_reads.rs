@@ -9,7 +9,8 @@
 //! - The follower was still in the leader's term, so no later leader had told anybody anything.
 //!
 //! If the leader's facts are the same but newer, the moment is that of its own look, and the second read waits for a ReadIndex
-//! round. In any other case the read is declined. `journal/joint-reads.md` has the argument.
+//! round. In any other case the read is *declined* with `NotLeader`, since an outcome would tell its caller that the shard has a
+//! majority. `journal/joint-reads.md` has the argument.
 
 use super::StorageNode;
 use crate::caller::Caller;
@@ -39,7 +40,7 @@ impl StorageNode {
         self.prepare_to_serve(env, caller);
         let digest = self.shown(env, &read, &key).map(|facts| digest_of(env, facts));
         let Some(((term, replica_index), digest)) = leader.zip(digest) else {
-            return env.outbox.send(reader, &Message::Outcome(correlation_id, JointRead::DECLINED));
+            return env.outbox.send(reader, &Message::NotLeader(correlation_id));
         };
         let leader = env.replicas(self.lifecycle.shard)[usize::from(replica_index)];
         env.counts.reads += 1;
@@ -75,7 +76,7 @@ impl StorageNode {
         let is_same =
             |facts: &FactsRef| digest_of(env, *facts) == testimony.digest || planted(Bug::JointReadOfOneReplica);
         let Some(facts) = self.shown(env, &read, &key).filter(|facts| is_believed && is_same(facts)) else {
-            return env.outbox.send(reader, &Message::Outcome(correlation_id, JointRead::DECLINED));
+            return env.outbox.send(reader, &Message::NotLeader(correlation_id));
         };
         let facts = facts.to_facts();
         env.counts.reads += 1;

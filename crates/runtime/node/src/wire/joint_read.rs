@@ -30,9 +30,6 @@ pub struct Testimony {
 }
 
 impl JointRead<'_> {
-    /// The outcome that tells a caller to make the two reads one after the other.
-    pub const DECLINED: Outcome = Outcome::Busy;
-
     /// The outcomes of both reads as one, which counts as an answer with that much data.
     pub fn outcome(facts: Facts, second: &Outcome) -> Outcome {
         Outcome::Values(vec![Some(facts.view().bytes().into()), Some(encode(second).into())])

@@ -181,3 +181,17 @@ fn a_flow_that_goes_on_to_another_key_is_not_given_the_count_that_was_read_ahead
     assert_eq!(cluster.ask("both u v"), "open a, Units([0])");
     assert_eq!(counts(&cluster), [1, 0]);
 }
+
+/// A gateway sends a write to a leader that has lately given an outcome, and could then no longer refuse it.
+#[test]
+fn a_leader_that_declines_a_joint_read_does_not_pass_for_a_majority() {
+    let (mut cluster, [leader, local, other]) = labelled();
+    cluster.wait(800 * MILLISECOND);
+    cluster.cut_links.extend([(GATE, leader), (GATE, other), (leader, GATE), (local, GATE), (other, GATE)]);
+    assert_eq!(at_once(&mut cluster, "label u b"), None);
+    cluster.cut_links.remove(&(leader, GATE));
+    assert_eq!(at_once(&mut cluster, "both u u"), None);
+    assert_eq!(counts(&cluster), [1, 1]);
+    cluster.wait(400 * MILLISECOND);
+    assert_eq!(cluster.ask("increment u b"), "503");
+}
