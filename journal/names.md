@@ -101,6 +101,7 @@ The code and its comments use these beside those of [the glossary](../docs/gloss
 | hub | A node that only batches and forwards packets between cells, in a large cluster. The other nodes are *leaves*. |
 | image, heir | A replica's data as of one position of its log, [taken while it runs](images.md); a new node whose store is written from some partitions of images. |
 | incarnation | A replica's identity between two losses of its data. A vote from an earlier incarnation counts for nothing. |
+| joint read, testimony | A read of a lattice and a leader's read of the same key, [in one message](joint-reads.md) through a follower; what that follower says of its facts, its term and the leader's log. |
 | journal | A workflow's own log: its event, each effect before it happens, and each outcome. (The folder `journal/` is the project's record of decisions.) |
 | leader read, ReadIndex | A linearizable read at a group's leader; the round of messages by which that first confirms that it still leads, unless a follower has passed the read on. |
 | mute | Of a frozen key at a replica: it may have taken a fact since the fence, so all merges and reads wait there until it is open or sealed. |
