@@ -31,7 +31,7 @@ use crate::prefetch::{Group, prefetch};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Program, Reply, Request, RequestId, RouteFn, Routed,
-    Run, SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
+    Run, Settings, StepId, Time, Trace, Version, may_have_stored,
 };
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
