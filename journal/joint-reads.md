@@ -45,7 +45,20 @@ Only now does the new price reach the old leader, and then the read. It would gi
 Judged as they are traced, both steps end at the gateway in the same moment, which proves nothing of their order. So a replica traces its testimony, and the oracle ends the first read and begins the second *there*.
 Its usual rules then demand that every read which begins after the testimony shows those facts, and that the count was true at some instant after it.
 
-RESULTS
+No promise was broken in 1,200 seeds of Quillmart with every pass on, or in 1,400 more with splits, cells, backups, one tier, fronts or expiry. The first 1,200 had 6,930 joint reads that answered both steps, 134 that needed a round, and 3,342 that their faults and cold keys declined.
+A planted leader that ignores the digest is caught at seed 9. One that trusts new facts has a scripted test.
+
+## What it gained
+These are single runs of 15 s on 8 cores, with 600,000 carts, on a virtual machine whose host was short of CPU at times. No history broke a promise.
+
+| | Rate | Verdict | p99 of views, adds, stock reads, checkouts, ms | µs a request: all, and the second tier |
+| --- | --- | --- | --- | --- |
+| `65d851eb` | 180,000 | pass | 9.7, 14.2, 15.3, 56 | 35.3, 8.8 |
+| With joint reads | 170,000 | pass | 8.1, 12.2, **9.5**, 58 | 39.1 in all |
+| With joint reads, while the host took 8 s | 180,000 | miss | 55, 62, 57, 107 | 33.2, 8.0 |
+| With joint reads | 190,000 | miss, in five slow seconds | 55, 61, 56, 100 | 34.9, 8.1 |
+
+**A stock read's p99 is now below an add's, where it was above.** The tier's CPU seems to fall by under 1 µs, but these runs vary by more than that, so no gain is claimed. Nor is a higher rate: the misses were the gateways'.
 
 ## What it costs
 - A flow that turns away after its first read, as for an item with no price, waits for three hops and not two, and for 100 ms if the leader has just fallen silent.

@@ -1683,3 +1683,13 @@ These were made by the checker, who wrote none of the product. No run's limits, 
 | --- | --- | --- |
 | `a_cluster_keeps_them_through_an_edit_an_erasure_and_a_restore`, `seats_that_are_restored_by_the_manual_…` (**changed after it failed**), and `_pairs.py` and `_recounts.py` of `verify/bugs` | `resume` also gets `--waive waits:STATE` | It now needs that. The waiver gives each the procedure that it had, and no assertion changed |
 | `check.py` of the fixtures | It also requires the warning of old rollbacks for formats 24 and 25, and none for the others | Stricter. It still forbids `status` to fail for those two |
+
+## Joint reads
+These have yet to be read by somebody who did not write them.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `sim-tests/tests/latency.rs`, through `run_one_by_one` | It does not time a joint read that waited for a round, as it does not time a merge that had to read its key | The plan counts three hops, which need a key that has not just changed. A declined read is still timed |
+| The simulator's oracle | The two steps of a joint read are judged as meeting at its testimony | [Neither takes place while the gateway traces it](joint-reads.md#the-simulator) |
+| `quillmart` in `sim-tests/tests/examples.rs` | Its seeds must take three more paths | |
+| `Bug::JointReadTrustsNewFacts` is left out of `every_bug_planted_…` | It is new | `protocols/joint_reads.rs` plants it |

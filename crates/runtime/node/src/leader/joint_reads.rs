@@ -2,6 +2,7 @@
 
 use super::read_index::{PendingRead, Wanted};
 use super::{Context, Leader, NodeParts, counters};
+use crate::sim_hooks::{Bug, planted};
 use crate::wire::{CorrelationId, JointRead, Message};
 use crate::{Bytes, Facts, NodeId, TableId, TableKind};
 
@@ -40,7 +41,8 @@ impl Context<'_> {
     ) {
         let answer =
             Message::Outcome(correlation_id, JointRead::outcome(facts, &counters::leader_read(self, table, key)));
-        match self.disk.is_durable(self.env.now, &self.disk.keys.lattice(lattice, key)) {
+        let is_durable = self.disk.is_durable(self.env.now, &self.disk.keys.lattice(lattice, key));
+        match is_durable || planted(Bug::ReadShowsUnsynced) {
             true => self.env.outbox.send(to, &answer),
             false => self.env.outbox.send_durably(to, &answer),
         }

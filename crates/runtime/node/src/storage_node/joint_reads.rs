@@ -49,7 +49,7 @@ impl StorageNode {
         env.trace(|| Trace::Testified { rpc: correlation_id.rpc });
         let passed = GroupMessage::JointRead { caller: reader, correlation_id, read, testimony };
         let passed = Message::from(PeerMessage::Group(read.group, passed));
-        match self.disk.is_durable(env.now, &key) {
+        match self.disk.is_durable(env.now, &key) || planted(Bug::ReadShowsUnsynced) {
             true => env.outbox.send(leader, &passed),
             false => env.outbox.send_durably(leader, &passed),
         }
