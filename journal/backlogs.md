@@ -5,7 +5,7 @@ Near its peak, a gateway that fell behind [stayed behind for many seconds](slow-
 Work should get cheaper in a backlog, since batches grow. It got dearer, for the four reasons below.
 
 Unless a section says otherwise, figures are from a virtual machine (AMD family 25) on which other work kept the load between 50 and 100 on 32 cores. The service had cores of its own, but not their caches.
-So only comparisons within one run count. These runs were ended before their histories were checked. We sampled each thread's time and waits once a second, with the nodes' counters and `perf`.
+So only comparisons within one run count. Those runs were ended before their histories were checked. We sampled each thread's time and waits once a second, with the nodes' counters and `perf`.
 
 ## The send thread had no core
 With two gateways saturated at 100,000/s on 6 cores, **four fifths of [the send threads'](send-thread.md) time was on their own gateways' cores, while more than a core was idle.** Each ran for a tenth of the time and waited for seven tenths.
@@ -77,6 +77,27 @@ Large buffers begin at a page, and a frame's header has 12 bytes. So nearly ever
 ## The division of cores
 Over HTTP/2, gateways use little over half of their cores while storage threads wait for theirs. So we switched the division on and off every few seconds, with three gateways on 6 cores.
 At 190,000/s the median was 4.4 to 6.2 ms either way. At 260,000/s, near saturation, it was no better undivided, and the p99 was mostly worse. **So the division stays.** On this busy host Linux hardly looked for an idle core at a wake-up, which may have favoured it.
+
+## On a quiet machine
+These are single runs of `bench/compare.py`, of 15 s with 600,000 carts, on 8 cores of a virtual machine that ran nothing else. No history broke a promise. The new build has all of the above but the postponed timers and the ring's prefetch.
+The host stole time in half of the runs, and every run that lost 12 s or more missed, whatever its build. These lost less. **No rate is claimed from them.**
+
+| Build | Rate | Verdict | p99 of views, adds, stock reads, checkouts, ms | µs a request, of which gateways |
+| --- | --- | --- | --- | --- |
+| `65d851eb` | 180,000 | pass | 9.7, 14.2, 15.3, 56 | 35.3, 19.2 |
+| New | 170,000 | pass | 5.8, 9.2, 11.1, 55 | 35.5 |
+| New | 180,000 | pass | 7.2, 11.5, 13.1, 63 | 36.1, 19.4 |
+| New | 190,000 | **pass** | 8.1, 12.6, 15.7, 69 | 34.5, 19.6 |
+| New, with send threads at a low priority | 180,000 | pass | 7.0, 10.9, 12.9, 58 | 34.7 |
+| The same | 190,000 | miss | 12.5, 18.7, 20.6, 68 | 35.6 |
+
+**The tail is shorter, and a request is no cheaper.** What the copies save is within these runs' noise, and a send thread's write costs more than its gateway's.
+
+With time stolen, the old build had a p99 of 2 s at 170,000/s (17 s stolen). The new one had 27 ms for adds at 180,000 (52 s) and 78 at 190,000 (27 s), where the low priority had 958 (27 s).
+It collapsed at 200,000 (46 s). Stock reads and checkouts now miss first, since send threads take the storage threads' cores. Five gateways were worse than four.
+
+**The scorecard's rows 8 and 9 still miss,** in one run each with a peak of 479,520/s. In row 9 the p99s from 10 s after the stop were 830 to 920 ms, where over 1% had had no answer.
+Row 8 answered 0.92 of the peak or more, and had one late second, at 111 ms. At 0.9 of the peak, the second of arrivals that clients keep waiting drains in 10 s only if a saturated service answers well over its passing rate. That needs cheaper storage threads.
 
 ## Wrong guesses
 - **That late answers cost extra acknowledgements, and that these made the cliff.** Segments do rise, from 2.65 a request to about 3, as cold connections come into use. A server cannot prevent the client's.
