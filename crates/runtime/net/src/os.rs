@@ -6,6 +6,7 @@ pub mod mapped;
 #[cfg(all(target_arch = "x86_64", target_os = "linux", target_env = "gnu", not(target_feature = "crt-static")))]
 mod memcpy;
 pub mod memory;
+pub mod session;
 pub mod tcp;
 
 use std::fs::File;
@@ -61,12 +62,6 @@ pub(crate) fn block_signals_of_writing() {
         libc::sigaddset(&mut signals, libc::SIGXFSZ);
         libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
     }
-}
-
-/// Gives the command's process a session of its own, so that neither a hang-up nor Ctrl-C at this one's terminal reaches it.
-pub fn in_own_session(command: &mut Command) -> &mut Command {
-    // SAFETY: `setsid` may be called between `fork` and `exec`.
-    unsafe { command.pre_exec(|| if libc::setsid() < 0 { Err(std::io::Error::last_os_error()) } else { Ok(()) }) }
 }
 
 /// The user that this process runs as.

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::{PathBuf, absolute};
-use std::process::Child;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use becalm_agent::{Agent, Agents, Setup};
 use becalm_cluster::{Cluster, MAP_FILE, Machine, Node};
+use becalm_net::os::session::Child;
 use becalm_operate::machine::{Starter, stop};
 use becalm_operate::place::{machine_at, named_apart};
 

@@ -11,11 +11,12 @@ use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output};
+use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{DRAIN_LIMIT, Deployed, MAP_FILE, Node, Storage, check_unswappable, own_folder};
+use becalm_net::os::session::{self, Child};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -79,8 +80,7 @@ impl Starter {
             command.args(Storage::under(&self.dir, &node.name).options());
         }
         // The node never reads its standard input, but by having it open keeps the lock.
-        command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
-        let child = becalm_net::os::in_own_session(&mut command).spawn().with_context(|| self.cannot_run(node))?;
+        let child = session::spawn(&command, [&pid_file, &log, &log]).with_context(|| self.cannot_run(node))?;
         writeln!(pid_file, "{}", child.id())?;
         Ok(Some(child))
     }
@@ -243,7 +243,7 @@ mod tests {
         let starter = Starter { cluster_file: at("cluster.toml"), bin: at(""), dir: at("run"), logs: at("logs") };
         let node = Node { name: "node".into(), role: "gateway".into(), ..Node::default() };
         let mut child = starter.spawn(&node).unwrap().unwrap();
-        let pid = Pid::from_child(&child);
+        let pid = Pid::from_raw(child.id() as i32).unwrap();
         assert_eq!(rustix::process::getsid(Some(pid)), Ok(pid));
         child.wait().unwrap();
     }
