@@ -3,7 +3,8 @@
 //! Heirs start a little after their sources have stopped. What was sent to them meanwhile would time out, shrink its window
 //! and back off, and so wait far longer than the switch takes. Instead it waits here unsent, while the heirs are pinged.
 //! They answer the moment that they serve. If all of it were then sent at once, the oldest would end no sooner than the
-//! newest. `journal/short-switches.md` has the measurements.
+//! newest. And a window's own queue would serve the newest first, and refuse the rest, although the heirs have time for all.
+//! `journal/short-switches.md` and `journal/unnoticed-splits.md` have the measurements.
 
 use std::collections::VecDeque;
 
@@ -13,18 +14,21 @@ use super::{Caller, RESEND_DELAY, Target};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::CorrelationId;
-use crate::{Credits, MILLISECOND, Micros, Shard, Time};
+use crate::{Credits, MILLISECOND, Micros, SECOND, Shard, Time};
 
-/// This long after a node has heard of an heir, that is treated like any other shard.
+/// An heir is treated like any other shard once it has been awaited for this long, or a sub-request has been in line for it.
 const SWITCH_LIMIT: Micros = 1500 * MILLISECOND;
-/// Until then a node has about this many credits in flight at all heirs' replicas, which they work off within a resend's delay.
+/// In any case it is so this long after the node has heard of it.
+const SETTLING_LIMIT: Micros = 15 * SECOND;
+/// Within the first of these limits, a node has about this many credits in flight at all heirs' replicas. They work those off
+/// within a resend's delay.
 const CREDITS_AT_HEIRS: Credits = 2048;
 const LEAST_CREDITS_AT_AN_HEIR: Credits = 256;
 
 pub struct Switches {
     /// How many of the layout's recuts have been seen.
     recuts: usize,
-    /// The heirs of the latest, each with the end of its [`SWITCH_LIMIT`].
+    /// The heirs that are not yet like other shards, each with the time at which this node heard of it.
     heirs: Vec<(Shard, Time)>,
     lines: Vec<Line>,
     ping_at: Time,
@@ -35,7 +39,13 @@ struct Line {
     target: Target,
     /// Those that came before the heir was heard from, and since. They take turns, because the first of the second kind are
     /// as old: a gateway begins a write only once it has heard from the shard.
-    waiting: [VecDeque<CorrelationId>; 2],
+    waiting: [VecDeque<(Time, CorrelationId)>; 2],
+}
+
+impl Line {
+    fn oldest(&self) -> Option<Time> {
+        self.waiting.iter().filter_map(|it| Some(it.front()?.0)).min()
+    }
 }
 
 impl Switches {
@@ -48,7 +58,7 @@ impl Switches {
         let known = Some(std::mem::replace(&mut self.recuts, layout.recuts.len()));
         let is_new = |shard: &Shard| layout.cuts[usize::from(shard.tier)][usize::from(shard.index)].made_by >= known;
         self.heirs.retain(|&(shard, _)| !layout.is_retired(shard));
-        self.heirs.extend(layout.shards().filter(is_new).map(|shard| (shard, env.now + SWITCH_LIMIT)));
+        self.heirs.extend(layout.shards().filter(is_new).map(|shard| (shard, env.now)));
     }
 
     pub fn next_timer(&self) -> Time {
@@ -56,8 +66,13 @@ impl Switches {
     }
 
     #[inline]
+    fn heard_of(&self, shard: Shard) -> Option<Time> {
+        self.heirs.iter().find(|&&(heir, _)| heir == shard).map(|&(_, since)| since)
+    }
+
+    /// The end of an heir's [`SWITCH_LIMIT`], if that is yet to come.
     fn end_of(&self, shard: Shard, now: Time) -> Option<Time> {
-        self.heirs.iter().find(|&&(heir, until)| heir == shard && now < until).map(|&(_, until)| until)
+        self.heard_of(shard).map(|since| since + SWITCH_LIMIT).filter(|&until| now < until)
     }
 
     fn line_for(&mut self, (shard, need): Target) -> Option<&mut Line> {
@@ -80,18 +95,21 @@ impl Caller {
     }
 
     /// Whether a target is part of a new heir, and can be sent nothing more for now.
-    fn is_busy_heir(&mut self, env: &Env, target: Target) -> bool {
-        let share = (CREDITS_AT_HEIRS / self.switches.heirs.len().max(1) as Credits).max(LEAST_CREDITS_AT_AN_HEIR);
-        let (is_new, window) =
-            (self.switches.end_of(target.0, env.now).is_some(), self.windows.of((target.0, Need::Majority)));
-        let is_full = window.used() >= share || !window.admits(class_of(1, 0));
-        is_new && group_of(target.1).is_none() && is_full || self.awaited_until(env, target).is_some()
+    fn is_busy_heir(&mut self, env: &Env, target @ (shard, need): Target) -> bool {
+        let is_new = |&(_, since): &(Shard, Time)| env.now < since + SWITCH_LIMIT;
+        let share = match self.switches.end_of(shard, env.now).filter(|_| group_of(need).is_none()) {
+            Some(_) => CREDITS_AT_HEIRS / self.switches.heirs.iter().copied().filter(is_new).count() as Credits,
+            None => Credits::MAX,
+        };
+        let window = self.windows.of((shard, group_of(need).map_or(Need::Majority, Need::Leader)));
+        let is_full = window.used() >= share.max(LEAST_CREDITS_AT_AN_HEIR) || !window.admits(class_of(1, 0));
+        is_full && self.switches.heard_of(shard).is_some() || self.awaited_until(env, target).is_some()
     }
 
     /// Whether new work for a target must wait in line.
     #[inline]
     pub(super) fn must_await_heir(&mut self, env: &Env, target: Target) -> bool {
-        self.switches.end_of(target.0, env.now).is_some()
+        self.switches.heard_of(target.0).is_some()
             && (self.switches.line_for(target).is_some() || self.is_busy_heir(env, target))
     }
 
@@ -111,21 +129,26 @@ impl Caller {
             self.switches.ping_at = env.now;
         }
         let is_heard = self.awaited_until(env, target).is_none();
-        self.switches.line_for(target).expect("it is there").waiting[usize::from(is_heard)].push_back(id);
+        self.switches.line_for(target).expect("it is there").waiting[usize::from(is_heard)].push_back((env.now, id));
         true
     }
 
     /// Pings the heirs that are awaited, and sends the others as much of what has waited as they have room for.
     pub(super) fn follow_switches(&mut self, env: &mut Env) {
-        self.switches.heirs.retain(|&(_, until)| env.now < until);
+        let (Switches { heirs, lines, .. }, peers) = (&mut self.switches, &self.peers);
+        heirs.retain(|&(shard, since)| {
+            let oldest = lines.iter().filter(|line| line.target.0 == shard).filter_map(Line::oldest).min();
+            let waits_since = if peers.ever_reached(env, shard) { oldest.unwrap_or(env.now) } else { since };
+            env.now < (waits_since + SWITCH_LIMIT).min(since + SETTLING_LIMIT)
+        });
         for mut line in std::mem::take(&mut self.switches.lines) {
             match self.awaited_until(env, line.target) {
                 Some(_) => self.peers.ping(env, line.target.0),
                 None => self.peers.suspect_the_unmet(env, line.target.0),
             }
-            let has_any = |line: &Line| line.waiting.iter().any(|it| !it.is_empty());
+            let has_any = |line: &Line| line.oldest().is_some();
             while has_any(&line) && !self.is_busy_heir(env, line.target) {
-                for id in line.waiting.iter_mut().filter_map(VecDeque::pop_front) {
+                for (_, id) in line.waiting.iter_mut().filter_map(VecDeque::pop_front) {
                     if self.dequeue(id) {
                         self.offer_as_of(env, id, env.now);
                     }
