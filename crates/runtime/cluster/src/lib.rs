@@ -248,7 +248,7 @@ pub struct Machine {
     /// An IP address or a host name.
     pub address: String,
     pub zone: String,
-    /// The cores that its nodes may use. Only [`Sizing`] and the placing of nodes depend on it.
+    /// The cores that its nodes may use. Only [`Sizing`], the placing of nodes and [`Cluster::crowding`] depend on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cores: Option<std::num::NonZeroU16>,
 }

@@ -1,8 +1,8 @@
 //! How many nodes of each kind suit machines whose cores are known. `journal/cells.md` has the measurements.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Machine;
+use crate::{Cluster, Machine, Node};
 
 /// A smaller machine has too few nodes for a hub of its own to fill their packets.
 const CORES_FOR_A_HUB: usize = 4;
@@ -29,6 +29,17 @@ impl Sizing {
             gateways: cores.iter().copied().map(pairs_on).sum(),
             hubs: if cores.iter().all(|&cores| cores >= CORES_FOR_A_HUB) { machines.len() } else { 0 },
         })
+    }
+}
+
+impl Cluster {
+    /// How many times as many replicas a node's machine has as suit its cores, and at least 1.
+    pub fn crowding(&self, node: &Node) -> usize {
+        let Some(cores) = self.machine_of(node).cores() else { return 1 };
+        let replicas = || self.nodes.iter().filter(|it| it.has_disk() && !it.is_retired);
+        let tiers = BTreeSet::from_iter(replicas().map(|it| &it.role)).len().max(1);
+        let suited = pairs_on(cores).next_multiple_of(tiers);
+        ((replicas().filter(|it| it.machine == node.machine).count() + suited / 2) / suited).max(1)
     }
 }
 

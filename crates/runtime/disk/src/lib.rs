@@ -59,6 +59,7 @@ pub mod migrate;
 mod origin;
 mod overdue;
 pub mod pairings;
+mod preload;
 mod purge;
 mod reaper;
 mod scrub;
@@ -306,11 +307,11 @@ impl Disk {
         let (wake, wakeups) = mpsc::sync_channel(1);
         let ((watching, unwatched), (scrubbing, unscrubbed)) = (mpsc::channel(), mpsc::channel());
         shared.spawn("log", Urgency::Prompt, move |it| it.conclude(it.write_log(log, anchors, &jobs, &checkpoints)))?;
-        shared.spawn("checkpoint", Urgency::Background, move |it| it.conclude(it.write_checkpoints(changes, &wake)))?;
+        shared.spawn("checkpoint", Urgency::Prompt, move |it| it.conclude(it.write_checkpoints(changes, &wake)))?;
         shared.spawn("compact", Urgency::Background, move |it| it.conclude(it.compact(&wakeups)))?;
         shared.spawn("space", Urgency::Prompt, move |it| it.monitor_space(&unwatched))?;
         shared.spawn("scrub", Urgency::Background, move |it| it.scrub(suspects, &unscrubbed))?;
-        shared.spawn("image", Urgency::Background, move |it| it.write_images(&image_jobs))?;
+        shared.spawn("image", Urgency::Prompt, move |it| it.write_images(&image_jobs))?;
         let fetcher = Fetcher::new(shared.clone());
         Ok(Disk { shared, log: sender, images, fetcher, _open: [watching, scrubbing] })
     }

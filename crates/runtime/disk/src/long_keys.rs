@@ -10,6 +10,11 @@ use ring::digest::{SHA256, digest};
 
 const LONGEST: usize = 512;
 
+/// It holds of the node's key and of the stored one alike.
+pub fn is_long(key: &[u8]) -> bool {
+    key.len() > LONGEST
+}
+
 pub fn stored(key: &[u8]) -> Cow<'_, [u8]> {
     match key.len() {
         0..=LONGEST => Cow::Borrowed(key),

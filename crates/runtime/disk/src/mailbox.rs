@@ -15,6 +15,8 @@ pub enum Report {
     Disk(DiskEvent),
     /// See [`becalm_node::Input::Fetched`].
     Fetched(Bytes, Option<Vec<u8>>),
+    /// Entries that the store had at this checkpoint, for the cache.
+    Preloaded(becalm_node::Position, Vec<(Bytes, Bytes)>),
     /// A call has ended. If it has no response, its service may have received it all the same.
     Called(CallId, Result<becalm_node::CallResponse, becalm_node::NoResponse>),
     /// The files of tokens' keys have changed. See [`becalm_node::Node::replace_key_sets`].
@@ -26,7 +28,7 @@ pub enum Report {
     Drain,
 }
 
-/// Each report answers an effect of the node, or tells of a change in the disk, which bounds how many can wait.
+/// Each report answers an effect of the node, tells of a change in the disk or is part of one preload, which bounds how many can wait.
 #[derive(Clone)]
 pub struct Mailbox {
     sender: mpsc::Sender<Report>,

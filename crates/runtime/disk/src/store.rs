@@ -6,6 +6,7 @@
 //! not empty, so its position outlasts its tombstones.
 
 mod reads;
+mod writes;
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -17,20 +18,18 @@ use std::time::{Duration, UNIX_EPOCH};
 use becalm_node::Position;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
-use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, DescriptorTable, InternalValue, SeqNo, Slice, Table, TableId, ValueType,
-};
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, Table, TableId};
 
 use super::errors::{damage, is_damage, is_full, of_reading, of_writing};
 use super::fetch::Misses;
 use super::files::{create_folder, sync};
 use super::gate::{Gate, Merge};
+use super::manifest;
 use super::manifest::Manifest;
 use super::reaper::Reaper;
 use super::sums::Sums;
 use super::table_reader::TableReader;
 use super::throttle::Throttle;
-use super::{long_keys, manifest};
 use becalm_net::os;
 
 /// How many tables pile up before they are merged into the next level. Each merge rewrites that level, so twice as many do
@@ -134,6 +133,20 @@ impl Tree {
         Position(self.tree.get_highest_persisted_seqno().unwrap_or(0))
     }
 
+    /// The position from which on the checkpoints' tables have at most this many bytes.
+    pub fn start_of_newest(&self, bytes: u64) -> Position {
+        let version = self.tree.current_version();
+        let mut tables =
+            Vec::from_iter(version.iter_tables().map(|it| (it.get_highest_seqno(), it.metadata.file_size)));
+        tables.sort_unstable_by(|a, b| b.cmp(a));
+        let mut total = 0;
+        let too_old = tables.iter().find(|(_, size)| {
+            total += size;
+            total > bytes
+        });
+        too_old.map_or(Position(0), |&(position, _)| Position(position + 1))
+    }
+
     pub fn index_bytes(&self) -> usize {
         self.index_bytes.load(Relaxed)
     }
@@ -147,6 +160,11 @@ impl Tree {
     pub fn compaction_is_behind(&self) -> bool {
         let most = usize::from(self.first_level_tables()) + MAX_OVERDUE_RUNS;
         self.tree.l0_run_count() >= most * if self.is_compacting_all.load(Relaxed) { 8 } else { 1 }
+    }
+
+    /// Whether several more checkpoints can be written before compaction is behind.
+    pub fn compaction_can_wait(&self) -> bool {
+        self.tree.l0_run_count() < usize::from(self.first_level_tables()) + MAX_OVERDUE_RUNS / 2
     }
 
     fn first_level_tables(&self) -> u8 {
@@ -200,51 +218,6 @@ impl Tree {
 
     fn path(&self) -> &Path {
         &self.tree.tree_config().path
-    }
-
-    /// Writes a checkpoint's entries as new tables, at `rate` bytes a second.
-    pub fn put<K, V>(&self, position: Position, entries: impl Iterator<Item = (K, V)>, rate: u64) -> io::Result<()>
-    where
-        K: AsRef<[u8]>,
-        V: AsRef<[u8]>,
-    {
-        self.put_stored(position, long_keys::fold(entries).map(Ok), rate)
-    }
-
-    /// Like [`Tree::put`], for entries that are already as [`long_keys`] stores them. If one is an error, none is added.
-    pub fn put_stored(
-        &self,
-        position: Position,
-        entries: impl Iterator<Item = io::Result<(Slice, Slice)>>,
-        rate: u64,
-    ) -> io::Result<()> {
-        self.put_paced(position, entries, || rate)
-    }
-
-    /// The same, at a rate that may change meanwhile.
-    pub fn put_paced(
-        &self,
-        position: Position,
-        entries: impl Iterator<Item = io::Result<(Slice, Slice)>>,
-        rate: impl Fn() -> u64,
-    ) -> io::Result<()> {
-        let mut throttle = Throttle::new(self.path());
-        let mut last = None;
-        let values = entries.map(|entry| {
-            let (key, value) = entry?;
-            // The library would write the table all the same, and its reads would then give wrong values.
-            assert!(last.replace(key.clone()).is_none_or(|last| last < key), "a table's keys must ascend");
-            throttle.spend(key.len() + value.len(), &rate);
-            let kind = if value.is_empty() { ValueType::Tombstone } else { ValueType::Value };
-            Ok(InternalValue::from_components(key, value, position.0, kind))
-        });
-        self.change(|| match self.tree.flush_to_tables(values)? {
-            Some((tables, _)) if !tables.is_empty() => {
-                self.gate.enter()?;
-                self.tree.register_tables(&tables, None, None, &[], SeqNo::MAX)
-            }
-            _ => Ok(()),
-        })
     }
 
     /// Runs one compaction, and returns whether there was anything to do.
@@ -423,6 +396,16 @@ mod tests {
         assert_eq!([since(5), since(6)], [vec![vec![2, 5], vec![3, 5]], vec![]]);
         tree.compact_all().unwrap();
         assert_eq!(since(2), [vec![1], vec![2, 5], vec![3, 5]]);
+    }
+
+    #[test]
+    fn the_newest_checkpoints_are_those_that_fit() {
+        let folder = scratch();
+        let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+        for position in [2, 4, 6] {
+            tree.put(Position(position), [([position as u8], vec![1; 100_000])].into_iter(), u64::MAX).unwrap();
+        }
+        assert_eq!([0, 150_000, 250_000, 350_000].map(|bytes| tree.start_of_newest(bytes).0), [7, 5, 3, 0]);
     }
 
     #[test]

@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
+use becalm_net::os::{self, Urgency};
 use becalm_node::{Anchor, Checkpoint, Position, Pressure};
 
 use super::anchor::AnchorFile;
@@ -16,10 +17,6 @@ use super::log::Log;
 use super::purge::{LOOK_EVERY, Purges, has_room};
 use super::throttle::checkpoint_rate;
 use super::{DiskEvent, DiskState, long_keys};
-
-/// A checkpoint that follows another this soon, beside a pinned image, is for the last rounds of a recut. It is written at once,
-/// since what is logged meanwhile is copied while requests wait.
-const BRIEF_GAP: Duration = Duration::from_millis(1500);
 
 pub enum LogJob {
     Append(Vec<(Anchor, Vec<u8>)>),
@@ -126,33 +123,62 @@ impl DiskState {
         }
     }
 
+    /// An ordinary checkpoint is passed on to a thread of low priority, since no thread can raise its own again.
     pub fn write_checkpoints(&self, jobs: Receiver<StoreJob>, wake: &SyncSender<()>) -> io::Result<()> {
-        let mut last = Instant::now();
-        for job in jobs {
-            let (mark, checkpoint) = match job {
-                StoreJob::Checkpoint(mark, checkpoint) => (mark, checkpoint),
-                StoreJob::Image(leased) => {
-                    image::take_tables(leased, &self.tree, self.folder.owner());
-                    continue;
+        std::thread::scope(|scope| {
+            let ((pass_on, passed_on), (report, outcomes)) = (mpsc::channel(), mpsc::channel());
+            std::thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, move || {
+                os::schedule(Urgency::Background);
+                for (mark, checkpoint, gathered_in) in passed_on {
+                    _ = report.send(self.write_checkpoint(mark, checkpoint, gathered_in));
                 }
-            };
-            let gathered_in = std::mem::replace(&mut last, Instant::now()).elapsed();
-            let (bytes, pressure) = (checkpoint.bytes(), checkpoint.pressure());
-            let is_urgent = gathered_in < BRIEF_GAP && self.metrics.images.load(Relaxed) > 0;
-            let rate =
-                || if is_urgent { u64::MAX } else { checkpoint_rate(bytes, gathered_in, last.elapsed(), &pressure) };
-            while self.tree.compaction_is_behind() {
-                std::thread::sleep(Duration::from_millis(20));
+            })?;
+            let mut last = Instant::now();
+            for job in jobs {
+                let (mark, checkpoint) = match job {
+                    StoreJob::Checkpoint(mark, checkpoint) => (mark, checkpoint),
+                    StoreJob::Image(leased) => {
+                        image::take_tables(leased, &self.tree, self.folder.owner());
+                        continue;
+                    }
+                };
+                let gathered_in = std::mem::replace(&mut last, Instant::now()).elapsed();
+                let is_urgent = self.is_urgent(&checkpoint.pressure());
+                if is_urgent {
+                    self.write_checkpoint(mark, checkpoint, gathered_in)?;
+                } else {
+                    _ = pass_on.send((mark, checkpoint, gathered_in));
+                    outcomes.recv().expect("the writer does not panic")?;
+                }
+                // The copy would have to read all that a compaction rewrites. If the channel is full, one is due anyway.
+                if !is_urgent || !self.tree.compaction_can_wait() {
+                    let _ = wake.try_send(());
+                }
             }
-            let encoded = mark.encode(self.folder.owner());
-            let entries = || checkpoint.entries().chain([(FORMAT_KEY, &[TAG][..]), (MARK_KEY, &encoded[..])]);
-            self.retry_while_full(|| self.tree.put_paced(mark.position, long_keys::fold(entries()).map(Ok), rate))?;
-            drop(checkpoint);
-            self.metrics.checkpoints.fetch_add(1, Relaxed);
-            self.post(DiskEvent::Checkpointed(self.tree.position()));
-            // If the channel is full, compaction is due anyway.
-            let _ = wake.try_send(());
+            Ok(())
+        })
+    }
+
+    /// Whether a copy that is catching up waits for a checkpoint. What is logged meanwhile may be copied while requests wait.
+    fn is_urgent(&self, pressure: &Pressure) -> bool {
+        pressure.is_awaited() && self.metrics.images.load(Relaxed) > 0
+    }
+
+    fn write_checkpoint(&self, mark: Mark, checkpoint: Box<dyn Changes>, gathered_in: Duration) -> io::Result<()> {
+        let (began, bytes, pressure) = (Instant::now(), checkpoint.bytes(), checkpoint.pressure());
+        let rate = || match self.is_urgent(&pressure) {
+            true => u64::MAX,
+            false => checkpoint_rate(bytes, gathered_in, began.elapsed(), &pressure),
+        };
+        while self.tree.compaction_is_behind() {
+            std::thread::sleep(Duration::from_millis(20));
         }
+        let encoded = mark.encode(self.folder.owner());
+        let entries = || checkpoint.entries().chain([(FORMAT_KEY, &[TAG][..]), (MARK_KEY, &encoded[..])]);
+        self.retry_while_full(|| self.tree.put_paced(mark.position, long_keys::fold(entries()).map(Ok), rate))?;
+        drop(checkpoint);
+        self.metrics.checkpoints.fetch_add(1, Relaxed);
+        self.post(DiskEvent::Checkpointed(self.tree.position()));
         Ok(())
     }
 
@@ -176,5 +202,48 @@ impl DiskState {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::image::fixture::{ALL, Checkpoint, META, Source};
+
+    struct Awaited(Checkpoint);
+
+    impl Changes for Awaited {
+        fn position(&self) -> Position {
+            self.0.position()
+        }
+
+        fn bytes(&self) -> usize {
+            self.0.bytes()
+        }
+
+        fn entries(&self) -> Box<dyn Iterator<Item = (&[u8], &[u8])> + '_> {
+            self.0.entries()
+        }
+
+        fn pressure(&self) -> Arc<Pressure> {
+            let pressure = Arc::<Pressure>::default();
+            pressure.mark_awaited();
+            pressure
+        }
+    }
+
+    #[test]
+    fn the_checkpoints_of_a_copy_put_off_compaction_but_never_until_it_is_behind() {
+        let mut node = Source::new(0, ALL);
+        let _image = node.work(1).pin();
+        let rounds = |node: &Source| node.disk.shared.metrics.compaction_rounds.load(Relaxed);
+        let before = rounds(&node);
+        for nth in 1..=60 {
+            let position = node.commit(1).last();
+            node.disk.checkpoint(Awaited(Checkpoint(position, [(META.into(), vec![1])].into())));
+            node.wait(|it| it.disk.shared.metrics.checkpoints.load(Relaxed) > nth);
+            assert!(nth > 12 || rounds(&node) == before, "compaction ran after {nth} checkpoints");
+        }
+        assert!(rounds(&node) > before);
     }
 }

@@ -12,6 +12,9 @@
 //! A replica with no groups meets a request only once or twice, so a longer interval costs it little time. It stretches
 //! its interval to as much as twice the usual, but only as it runs short of CPU. See `journal/two-tiers.md`.
 //!
+//! On a machine that has more replicas than suit its cores, each node has only a part of the work, but pays as much for an
+//! iteration. So there every node stretches its interval, further and sooner. See `journal/unnoticed-splits.md`.
+//!
 //! Where a round trip is long, a longer interval adds little to it, and saves packets in proportion. So the interval grows to
 //! a quarter of the round trip, up to three times the usual. See `journal/packets.md`.
 
@@ -29,6 +32,8 @@ const OVERHEAD: usize = 100;
 /// Between these percentages of the time that it is busy, an interval that may stretch grows to twice its length.
 const STRETCHES_FROM: u64 = 35;
 const STRETCHED_AT: u64 = 55;
+/// More [crowding](becalm_cluster::Cluster::crowding) than this stretches no interval further.
+const MOST_CROWDING: u64 = 4;
 
 /// What one iteration has taken in.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +61,7 @@ pub struct BatchInterval {
     given: Option<Micros>,
     round_trip: Micros,
     may_stretch: bool,
+    crowding: u64,
     period: Micros,
     window: Window,
 }
@@ -73,11 +79,15 @@ impl BatchInterval {
     pub fn new(longest_ms: Option<u8>, has_only_lattices: bool) -> BatchInterval {
         let given = longest_ms.map(|ms| Micros::from(ms) * MILLISECOND);
         let may_stretch = has_only_lattices && longest_ms.is_none();
-        BatchInterval { given, round_trip: 0, may_stretch, period: 0, window: Window::default() }
+        BatchInterval { given, round_trip: 0, may_stretch, crowding: 1, period: 0, window: Window::default() }
     }
 
     pub fn follow(&mut self, round_trip: Micros) {
         self.round_trip = round_trip;
+    }
+
+    pub fn follow_crowding(&mut self, crowding: usize) {
+        self.crowding = if self.given.is_some() { 1 } else { MOST_CROWDING.min(crowding as u64) };
     }
 
     pub fn current(&self) -> Micros {
@@ -107,11 +117,17 @@ impl BatchInterval {
                 longest * (rate - QUIET) / (BUSY - QUIET)
             };
             self.period = period_up_to(self.given.unwrap_or(USUAL));
-            if leads {
+            let stretch = |most: Micros| {
+                let percent = 100 * self.crowding * window.busy / (now - window.began);
+                most * (percent.clamp(STRETCHES_FROM, STRETCHED_AT) - STRETCHES_FROM) / (STRETCHED_AT - STRETCHES_FROM)
+            };
+            if self.crowding > 1 {
+                // Its peers' packets are few and large, so it would seem quiet by the usual interval.
+                self.period = period_up_to(USUAL + stretch(self.crowding * USUAL));
+            } else if leads {
                 self.period = (window.busy / window.iterations * 4 / 3).clamp(self.period / 4, self.period);
             } else if self.may_stretch {
-                let percent = (100 * window.busy / (now - window.began)).clamp(STRETCHES_FROM, STRETCHED_AT);
-                self.period += self.period * (percent - STRETCHES_FROM) / (STRETCHED_AT - STRETCHES_FROM);
+                self.period += stretch(self.period);
             }
             if self.given.is_none() && self.round_trip / 4 > USUAL {
                 self.period = self.period.max(period_up_to((self.round_trip / 4).min(3 * USUAL)));
@@ -151,6 +167,21 @@ mod tests {
         let interval = |ms, lattices, busy| interval_of(BatchInterval::new(ms, lattices), &[1000; 4], busy, false);
         assert_eq!([300, 450, 600].map(|busy| interval(None, true, busy)), [1000, 1500, 2000]);
         assert_eq!([interval(None, false, 600), interval(Some(1), true, 600)], [1000, 1000]);
+    }
+
+    #[test]
+    fn on_a_crowded_machine_every_busy_node_waits_longer_even_for_few_packets() {
+        let interval = |ms, crowding, packets, busy| {
+            let mut batch_interval = BatchInterval::new(ms, false);
+            batch_interval.follow_crowding(crowding);
+            interval_of(batch_interval, &vec![1000; packets], busy, false)
+        };
+        assert_eq!([1, 2, 4, 9].map(|crowding| interval(None, crowding, 4, 300)), [1000, 3000, 5000, 5000]);
+        assert_eq!([1, 4].map(|crowding| interval(None, crowding, 1, 300)), [0, 5000]);
+        assert_eq!(
+            [interval(None, 4, 4, 50), interval(None, 4, 0, 300), interval(Some(1), 4, 4, 300)],
+            [1000, 0, 1000]
+        );
     }
 
     #[test]

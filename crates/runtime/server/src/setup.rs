@@ -144,6 +144,12 @@ impl NodeSetup {
         Share { partitions: partitions.expect("a shard has a group"), replica_index }
     }
 
+    /// Whether this node was made by a recut that left fewer shards than it found.
+    pub fn is_of_a_merge(&self) -> bool {
+        let recut = self.layout.shard_and_index(self.id).and_then(|(shard, _)| self.layout.recut_that_made(shard));
+        recut.is_some_and(|recut| recut.heirs.len() < recut.sources.len())
+    }
+
     pub fn address(&self, port: u16) -> SocketAddr {
         SocketAddr::new(self.ip, port)
     }

@@ -129,8 +129,9 @@ impl Agent {
         let Turn { edit, hindrance } = Turn::take(&map, &survey, timers, Instant::now(), fitness)?;
         edit.into_iter().try_for_each(|(edited, news)| self.edit(&map, edited, &news))?;
         hindrance.map_or(Ok(()), Err)?;
-        Ok(if timers.has_brief_rounds(&map) {
-            BUSY_PAUSE / 4
+        Ok(if map.recut.is_some() {
+            // A survey costs every machine some milliseconds, which a long round would otherwise pay hundreds of times.
+            (timers.age_of_round / 8).clamp(BUSY_PAUSE / 2, IDLE_PAUSE / 4)
         } else if map.is_changing() {
             BUSY_PAUSE
         } else {

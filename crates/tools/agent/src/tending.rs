@@ -28,7 +28,10 @@ impl Agent {
                 let error = self.tend(&cluster, map).err().map(|error| format!("{error:#}"));
                 let last_error = std::mem::replace(&mut self.state().failure, error.clone());
                 error.iter().filter(|_| error != last_error).for_each(|error| self.log(error));
-                if map.is_changing() {
+                if map.recut.as_ref().is_some_and(|open| !open.is_closing) {
+                    // A copy needs no tending, and each asks all nodes of a machine that may be short of time.
+                    pause = IDLE_PAUSE / 2;
+                } else if map.is_changing() {
                     pause = BUSY_PAUSE;
                 }
             } else if !self.setup.hosts_all

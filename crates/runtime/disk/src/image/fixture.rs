@@ -291,6 +291,13 @@ impl super::heir::Heir {
     }
 
     pub fn advance(self, sources: &[&super::Image]) -> std::io::Result<Self> {
-        self.copy(sources, &Default::default(), &mut |_, entry| Ok(entry)).map(|(heir, _)| heir)
+        self.copy(sources, None, std::iter::repeat(())).map(|(heir, ..)| heir)
+    }
+}
+
+/// Has every entry copied as it is.
+impl super::heir::Visitor for () {
+    fn visit(&mut self, _: &crate::store::Tree, entry: super::heir::Entry) -> std::io::Result<super::heir::Entry> {
+        Ok(entry)
     }
 }

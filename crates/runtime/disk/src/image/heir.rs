@@ -11,6 +11,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::{Bound, Range};
 use std::path::Path;
+use std::rc::Rc;
 
 use becalm_node::{Anchor, Incarnation, PARTITIONS, Partition, Position};
 use lsm_tree::Slice;
@@ -27,12 +28,15 @@ use super::super::store::Tree;
 use super::draft::Draft;
 use super::entries::Difference;
 use super::manifest::{LOG, Share};
-use super::pace::Pacer;
+use super::pace::{Pace, Pacer};
 use super::{Image, MANIFEST_FILE};
 use crate::pairings;
 
 /// The first bytes of the keys that go on with a hash. Before them are the node's own entries, and after them the host's.
 const PARTITIONED_SPACES: Range<u8> = 1..0xff;
+pub const LATTICES: u8 = 1;
+/// Nearly all keys are in these: those of the lattices and of the groups.
+const LARGE_SPACES: Range<u8> = LATTICES..3;
 const OPEN_TABLES: usize = 64;
 /// Each write to the store takes seven syncs, for which requests may be waiting. So up to this much is written at once.
 const MOST_GATHERED: usize = 32 << 20;
@@ -52,9 +56,17 @@ pub struct Heir {
     draft: Draft,
 }
 
-/// Is shown the heir's store as it was before a copy, with each entry as it is stored, and then with none. It gives what is to
-/// be written in that entry's place, if anything.
-pub(super) type Visit<'a> = dyn FnMut(&Tree, Option<(Slice, Slice)>) -> io::Result<Option<(Slice, Slice)>> + 'a;
+/// A part of a copy that has a thread of its own: ranges of stored keys in ascending order, each with the index of its source.
+type Lane = Vec<(usize, Range<Slice>)>;
+
+pub(super) type Entry = Option<(Slice, Slice)>;
+
+/// Decides what is written for each entry of one lane.
+pub(super) trait Visitor: Send {
+    /// Is shown the heir's store as it was before the copy, with each entry as it is stored, and then with none. It gives what
+    /// is to be written in that entry's place, if anything.
+    fn visit(&mut self, tree: &Tree, entry: Entry) -> io::Result<Entry>;
+}
 
 impl Heir {
     /// Begins in a folder that is missing or empty, or that holds an unfinished heir. The `sources` must be in the order
@@ -80,13 +92,13 @@ impl Heir {
 
     /// Applies the checkpoints of images, one of each source. Any images that were given last must still be there.
     /// This reads only the tables that have changed, and so none for an image that merely extends the last.
-    /// It also returns how each source has changed.
-    pub(super) fn copy(
+    /// It also returns how each source has changed, and each lane's visitor. Lane *i* has the lattices of source *i*.
+    pub(super) fn copy<V: Visitor>(
         mut self,
         sources: &[&Image],
-        pacer: &Pacer,
-        visit: &mut Visit,
-    ) -> io::Result<(Heir, Vec<Difference>)> {
+        pace: Option<&Pace>,
+        visitors: impl Iterator<Item = V>,
+    ) -> io::Result<(Heir, Vec<Difference>, Vec<V>)> {
         self.flush()?;
         let follows = |(earlier, later): (&Image, &&Image)| {
             let (earlier, later) = (&earlier.manifest, &later.manifest);
@@ -99,24 +111,56 @@ impl Heir {
         }
         let difference = |(index, later): (usize, &&Image)| Difference::between(self.sources.get(index), later);
         let differences = sources.iter().enumerate().map(difference).collect::<io::Result<Vec<_>>>()?;
-        let partitions = |source: &Image| {
-            let (ours, theirs) = (&self.share.partitions, &source.manifest.share.partitions);
-            ours.start.max(theirs.start)..ours.end.min(theirs.end)
-        };
-        let entries = PARTITIONED_SPACES.flat_map(|space| {
-            let of_source = sources.iter().zip(&differences);
-            of_source.flat_map(move |(source, difference)| {
-                let pass = move |bytes| pacer.spend(bytes / PASSING_DIVISOR);
-                difference.within_passing(&keys_of(space, partitions(source)), pass)
-            })
-        });
-        let entries = entries.map(|entry| entry.map(Some)).chain([Ok(None)]);
-        let entries = entries.filter_map(|entry| entry.and_then(|entry| visit(&self.tree, entry)).transpose());
-        self.tree.put_stored(self.position + 1, entries, u64::MAX)?;
+        let visitors = self.write(self.lanes(sources).into_iter().zip(visitors).collect(), pace, |lane, pacer| {
+            let (differences, pass) = (&differences, move |bytes| pacer.spend(bytes / PASSING_DIVISOR));
+            let entries = move |(source, keys): (usize, _)| differences[source].within_passing(&keys, pass.clone());
+            Box::new(lane.into_iter().flat_map(entries))
+        })?;
         // A compaction can take as long as the first copy, and requests may be waiting for this one. The node does it later.
+        // The lanes' threads have ended, so this one gives way in their place.
+        if let Some(pace) = pace.filter(|_| self.sources.is_empty() || self.tree.compaction_is_behind()) {
+            Pacer::new(Some(pace)).yield_if_due();
+        }
         while (self.sources.is_empty() || self.tree.compaction_is_behind()) && self.tree.compact_once()? {}
-        (self.sources, self.position) = (sources.iter().map(|&it| it.clone()).collect(), self.position + 1);
-        Ok((self, differences))
+        self.sources = sources.iter().map(|&it| it.clone()).collect();
+        Ok((self, differences, visitors))
+    }
+
+    /// One thread would take nearly as long to copy the changes of several sources as they take to make them.
+    fn lanes(&self, sources: &[&Image]) -> Vec<Lane> {
+        let of_space = |space: u8| {
+            let partitions = sources.iter().map(|source| self.part_of(source));
+            partitions.map(move |partitions| keys_of(space, partitions)).enumerate()
+        };
+        let apart = if sources.len() > 1 { LARGE_SPACES } else { LARGE_SPACES.start..LARGE_SPACES.start };
+        let rest = (apart.end..PARTITIONED_SPACES.end).flat_map(of_space).collect();
+        apart.flat_map(of_space).map(|range| vec![range]).chain([rest]).collect()
+    }
+
+    /// The partitions that the heir has from this source.
+    pub(super) fn part_of(&self, source: &Image) -> Range<Partition> {
+        let (ours, theirs) = (&self.share.partitions, &source.manifest.share.partitions);
+        ours.start.max(theirs.start)..ours.end.min(theirs.end)
+    }
+
+    /// Adds the entries of these lanes to the store, as their visitors say. The keys must ascend from lane to lane.
+    pub(super) fn write<'a, L: Send, V: Visitor>(
+        &mut self,
+        lanes: Vec<(L, V)>,
+        pace: Option<&'a Pace>,
+        entries_of: impl Fn(L, Rc<Pacer<'a>>) -> Box<dyn Iterator<Item = io::Result<(Slice, Slice)>> + 'a> + Sync,
+    ) -> io::Result<Vec<V>> {
+        assert!(self.is_flushed(), "what has been put is older");
+        self.position += 1;
+        self.tree.put_in_parts(self.position, lanes, |(lane, mut visitor), sink| {
+            let pacer = Rc::new(Pacer::new(pace));
+            let spend = |entry: &(Slice, Slice)| pacer.spend(entry.0.len() + entry.1.len());
+            let entries = entries_of(lane, pacer.clone()).map(|entry| entry.inspect(spend).map(Some)).chain([Ok(None)]);
+            sink(
+                &mut entries.filter_map(|entry| entry.and_then(|entry| visitor.visit(&self.tree, entry)).transpose()),
+            )?;
+            Ok(visitor)
+        })
     }
 
     /// Adds entries to the checkpoint. An empty value deletes its key.
@@ -212,7 +256,7 @@ fn check_sources(identity: &Identity, share: &Share, sources: &[&Image]) -> Resu
 
 /// The stored keys of a space that are in these partitions. A key's space is followed by a hash, which begins with its
 /// partition.
-pub(super) fn keys_of(space: u8, partitions: Range<Partition>) -> Range<Slice> {
+pub fn keys_of(space: u8, partitions: Range<Partition>) -> Range<Slice> {
     let bound = |partition: Partition| {
         let hash = (u64::from(partition) << 32) / PARTITIONS as u64;
         Slice::from(&((u64::from(space) << 32) + hash).to_be_bytes()[3..])

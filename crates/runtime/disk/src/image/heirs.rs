@@ -1,32 +1,27 @@
 //! One machine's part in a recut: the folders of its heirs, written from images of its sources.
 //!
-//! Nearly all is copied while the sources serve. Once they have retired, only their tails are left. Each heir has a thread,
-//! and its memory is that of a store and of the tails.
+//! Nearly all is copied while the sources serve. Once they have retired, only their tails are left. Each heir has a thread
+//! for each of its sources. Its memory is that of a store, of the tails and of the [recent digests](super::recent_digests).
 //!
 //! **A finished heir has an anchor.** None may start until all are finished, and every source's anchor has been erased.
 //! Until then they may be deleted, and written again.
 
-use std::borrow::Cow;
-use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 
 use becalm_cluster::{Secrets, Storage};
-use becalm_node::{Bytes, HeirBuilder, HeirSource, HeirStore, Layout, Partition, Store, Tail, Tuning};
+use becalm_node::{Bytes, HeirBuilder, HeirSource, Layout, Partition, Tail, Tuning};
 use lsm_tree::Slice;
 
 use super::super::identity::Identity;
 use super::super::long_keys;
-use super::super::store::Tree;
+use super::checked::Checked;
+use super::copier::Copier;
 use super::entries::Difference;
-use super::heir::{Heir, invalid};
-use super::pace::{Pace, Pacer};
+use super::heir::{Heir, LATTICES, invalid, keys_of};
+use super::pace::Pace;
+use super::recent_digests::RecentDigests;
 use super::{Image, Share};
-
-/// An heir reads the old values of changed keys on up to this many threads, since that of a merge does the work of several
-/// sources. Each thread has at least so many keys.
-const READERS: usize = 4;
-const KEYS_FOR_A_READER: usize = 2048;
 
 pub struct HeirFolder {
     pub storage: Storage,
@@ -38,6 +33,8 @@ pub struct Heirs(Vec<Unfinished>);
 struct Unfinished {
     heir: Heir,
     builder: HeirBuilder,
+    /// One for each of its sources.
+    recent: Vec<RecentDigests>,
     storage: Storage,
 }
 
@@ -62,7 +59,9 @@ impl Heirs {
             let share = Share { partitions: layout.span(shard), replica_index };
             let sources = overlapping(images, &share.partitions);
             let heir = Heir::open(&storage.data, &identity, share, memory, &sources)?;
-            Unfinished { heir, builder, storage }.advance(images, &pace)
+            let recent =
+                sources.iter().map(|it| RecentDigests::new(&heir.part_of(it), memory, sources.len())).collect();
+            Unfinished { heir, builder, recent, storage }.advance(images, &pace)
         };
         side_by_side(folders, begin).map(Heirs)
     }
@@ -76,10 +75,17 @@ impl Heirs {
     /// votes by which the recut was decided.
     pub fn finish(self, layout: &Layout, images: &[&Image]) -> io::Result<()> {
         check_seed(layout, images)?;
-        let sources = side_by_side(images.to_vec(), |image| Ok((Difference::between(None, image)?, tail_of(image)?)))?;
+        let read = |image| {
+            let mut tail = tail_of(image)?;
+            let lattices = tail.take_whole_lattices(|key| !long_keys::is_long(key));
+            Ok(((Difference::between(None, image)?, tail), lattices))
+        };
+        let (sources, lattices): (Vec<_>, Vec<_>) = side_by_side(images.to_vec(), read)?.into_iter().unzip();
         let finish = |unfinished: Unfinished| {
-            let Unfinished { heir, builder, storage } = unfinished.advance(images, &None)?;
-            let stores = Vec::from_iter(sources.iter().map(|(inner, _)| Checked { inner, error: Cell::new(None) }));
+            let mut unfinished = unfinished.advance(images, &None)?;
+            unfinished.copy_tails(images, &lattices)?;
+            let Unfinished { heir, builder, storage, .. } = unfinished;
+            let stores = Vec::from_iter(sources.iter().map(|(inner, _)| Checked::new(inner)));
             let sources = stores.iter().zip(&sources).map(|(store, (_, tail))| HeirSource { store, tail });
             let sources = Vec::from_iter(sources);
             let (heir, built) = Checked::run(heir, |store| builder.finish(layout, store, &sources))?;
@@ -93,42 +99,40 @@ impl Heirs {
 
 impl Unfinished {
     fn advance(self, images: &[&Image], pace: &Option<Pace>) -> io::Result<Unfinished> {
-        let Unfinished { heir, mut builder, storage } = self;
+        let Unfinished { heir, mut builder, mut recent, storage } = self;
         let images = overlapping(images, &heir.share.partitions);
         // Compaction may have replaced many tables, although no key has changed.
         let is_same = |(old, new): (&Image, &&Image)| {
             (old.manifest.run, old.manifest.checkpoint) == (new.manifest.run, new.manifest.checkpoint)
         };
         if heir.sources.len() == images.len() && heir.sources.iter().zip(&images).all(is_same) {
-            return Ok(Unfinished { heir, builder, storage });
+            return Ok(Unfinished { heir, builder, recent, storage });
         }
-        // A compaction makes the difference as long to read as the tables that it rewrote, so that is read only once.
-        let (is_first, mut replaced, mut heads) = (heir.sources.is_empty(), Vec::new(), Vec::new());
-        let pacer = Pacer::new(pace.as_ref());
-        let (heir, differences) = heir.copy(&images, &pacer, &mut |tree, entry| {
-            if entry.is_none() || replaced.len() == 4 * READERS * KEYS_FOR_A_READER {
-                uncount(tree, &mut builder, &std::mem::take(&mut replaced))?;
-            }
-            let Some((stored_key, stored)) = entry else { return Ok(None) };
-            let (key, value) = long_keys::unfold(&stored_key, &stored);
-            pacer.spend(key.len() + value.len());
-            replaced.extend((!is_first).then(|| key.to_vec()));
-            if !builder.count_if_whole(key, value) {
-                heads.push((key.to_vec(), value.to_vec()));
-            }
-            Ok(match builder.copy_of(key, value) {
-                None => None,
-                Some(Cow::Borrowed(_)) => Some((stored_key, stored)),
-                Some(Cow::Owned(rewritten)) => {
-                    assert!(key == &*stored_key, "only the values of short keys are rewritten");
-                    Some((stored_key, rewritten.into()))
-                }
-            })
-        })?;
+        let mut of_lanes = recent.iter_mut().take(heir.sources.len());
+        let copiers = std::iter::repeat_with(|| Copier::new(&builder, of_lanes.next()));
+        let (heir, differences, copiers) = heir.copy(&images, pace.as_ref(), copiers)?;
+        let heads = Vec::from_iter(copiers.into_iter().flat_map(|copier| copier.heads));
         let mut heir = follow_homes(heir, &mut builder, &differences)?;
         heir.flush()?;
         Checked::run(&heir.tree, |store| heads.iter().for_each(|(key, value)| builder.count(store, key, value)))?;
-        Ok(Unfinished { heir, builder, storage })
+        Ok(Unfinished { heir, builder, recent, storage })
+    }
+
+    /// Copies the heir's part of what has been taken from each source's tail. The builder would do that on one thread.
+    fn copy_tails(&mut self, images: &[&Image], lattices: &[Vec<(Bytes, Bytes)>]) -> io::Result<()> {
+        let parts = images.iter().map(|image| self.heir.part_of(image)).zip(lattices).filter(|it| !it.0.is_empty());
+        let lanes = parts.map(|(partitions, all)| {
+            let Range { start, end } = keys_of(LATTICES, partitions);
+            let [start, end] = [start, end].map(|bound| all.partition_point(|(key, _)| key[..] < bound[..]));
+            &all[start..end]
+        });
+        let copiers = self.recent.iter_mut().map(|recent| Copier::new(&self.builder, Some(recent)));
+        let lanes = lanes.zip(copiers).collect();
+        let copiers = self.heir.write(lanes, None, |entries: &[(Bytes, Bytes)], _| {
+            Box::new(entries.iter().map(|(key, value)| Ok((key[..].into(), value[..].into()))))
+        })?;
+        assert!(copiers.iter().all(|copier| copier.heads.is_empty()), "values with parts stay in the tails");
+        Ok(())
     }
 }
 
@@ -139,18 +143,6 @@ fn follow_homes(heir: Heir, builder: &mut HeirBuilder, differences: &[Difference
     let changes = changes.map_while(|change| change.map_err(|it| error = Some(it)).ok());
     let (heir, ()) = Checked::run(heir, |store| builder.follow_homes(store, changes))?;
     error.map_or(Ok(heir), Err)
-}
-
-/// Takes what the store has under these keys out of the builder's digests.
-fn uncount(tree: &Tree, builder: &mut HeirBuilder, keys: &[impl AsRef<[u8]> + Sync]) -> io::Result<()> {
-    let digest = |store: &Checked<&Tree>, key: &[u8]| builder.digest_at(store, &store.whole(key));
-    let shares = keys.chunks(keys.len().div_ceil(READERS).max(KEYS_FOR_A_READER)).collect();
-    let digests = side_by_side(shares, |share| {
-        Checked::run(tree, |store| Vec::from_iter(share.iter().map(|key| digest(store, key.as_ref()))))
-    })?;
-    let digests = digests.into_iter().flat_map(|(_, digests)| digests);
-    keys.iter().zip(digests).for_each(|(key, digest)| builder.subtract(key.as_ref(), digest));
-    Ok(())
 }
 
 /// Under another seed, an heir would take the holds of keys that are not its own.
@@ -187,88 +179,4 @@ fn side_by_side<T: Send, U: Send>(items: Vec<T>, work: impl Fn(T) -> io::Result<
         let panicked = |_| Err(invalid("their data cannot be read".into()));
         results.into_iter().map(|result| result.unwrap_or_else(panicked)).collect()
     })
-}
-
-/// A store as the builder takes it, which is one that cannot fail. The first error is kept, and fails the whole step.
-struct Checked<T> {
-    inner: T,
-    error: Cell<Option<io::Error>>,
-}
-
-impl<T> Checked<T> {
-    fn run<U>(inner: T, step: impl FnOnce(&mut Checked<T>) -> U) -> io::Result<(T, U)> {
-        let mut checked = Checked { inner, error: Cell::new(None) };
-        let result = step(&mut checked);
-        Ok((checked.into_inner()?, result))
-    }
-
-    fn into_inner(self) -> io::Result<T> {
-        self.error.into_inner().map_or(Ok(self.inner), Err)
-    }
-
-    fn check<U: Default>(&self, result: io::Result<U>) -> U {
-        result.map_err(|error| self.error.set(self.error.take().or(Some(error)))).unwrap_or_default()
-    }
-}
-
-impl Checked<&Tree> {
-    /// The node's key, given that or the form in which it is stored. The tombstone of a long key has only the second.
-    fn whole(&self, key: &[u8]) -> Vec<u8> {
-        let mut whole = key.to_vec();
-        if long_keys::stored(key) != key {
-            self.scan(key, &[key, &[0]].concat(), &mut |found, _| {
-                whole = found.into();
-                false
-            });
-        }
-        whole
-    }
-}
-
-impl Store for Checked<&Tree> {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.check(self.inner.get(key))
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.check(self.inner.scan(from, to, visit))
-    }
-}
-
-impl Store for Checked<Heir> {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.check(self.inner.get(key))
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.check(self.inner.scan(from, to, visit))
-    }
-}
-
-impl HeirStore for Checked<Heir> {
-    fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]) {
-        assert!(self.inner.is_flushed(), "old values are read before any new one is put");
-        self.check(uncount(&self.inner.tree, builder, keys))
-    }
-
-    fn put(&mut self, entries: &[(Bytes, Bytes)]) {
-        let result = self.inner.put(entries.iter().map(|(key, value)| (&key[..], &value[..])));
-        self.check(result)
-    }
-}
-
-impl Store for Checked<&Difference> {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let (stored, mut found) = (long_keys::stored(key), None);
-        self.scan(&stored, &[&stored, &[0][..]].concat(), &mut |_, value| found.replace(value.into()).is_some());
-        found
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        let entries = self.inner.within(&(Slice::from(from)..Slice::from(to)));
-        entries.map_while(|entry| self.check(entry.map(Some))).all(|(key, value)| {
-            let (key, value) = long_keys::unfold(&key, &value);
-            visit(key, value)
-        });
-    }
 }

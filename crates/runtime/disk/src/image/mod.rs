@@ -16,6 +16,8 @@
 //! **An image has no anchor, and only the heirs of retired sources are given one.** Any other folder made from images
 //! counts towards no majority: it waits, and then catches up in a new incarnation. `journal/images.md` has the reasons.
 
+mod checked;
+mod copier;
 mod draft;
 mod entries;
 mod files;
@@ -32,6 +34,7 @@ mod measure;
 mod pace;
 mod pin;
 mod receive;
+mod recent_digests;
 #[cfg(test)]
 mod recut_tests;
 #[cfg(test)]
@@ -48,6 +51,7 @@ use super::files::{read_from_disk, unless_missing};
 use super::migrate;
 pub use draft::Contents;
 pub use heir::Heir;
+pub(super) use heir::{LATTICES, keys_of};
 pub use heirs::{HeirFolder, Heirs};
 pub use manifest::{ImageFile, Manifest, Share};
 pub use pace::Pace;

@@ -34,13 +34,19 @@ impl Pacer<'_> {
         self.bytes.set(self.bytes.get() + bytes);
         if let Some(pace) = self.pace.filter(|_| self.bytes.get() >= BURST_BYTES) {
             let bytes = self.bytes.take();
-            if Instant::now() >= pace.yields_at {
-                if !self.has_yielded.replace(true) {
-                    os::schedule(os::Urgency::Background);
-                }
+            if self.yield_if_due() {
                 (pace.wait)(bytes);
             }
         }
+    }
+
+    /// Takes a low priority if the head start is over, and returns whether it is.
+    pub fn yield_if_due(&self) -> bool {
+        let is_due = self.pace.is_some_and(|pace| Instant::now() >= pace.yields_at);
+        if is_due && !self.has_yielded.replace(true) {
+            os::schedule(os::Urgency::Background);
+        }
+        is_due
     }
 }
 

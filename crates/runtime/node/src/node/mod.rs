@@ -300,6 +300,11 @@ impl Node {
         &mut self.env.memory
     }
 
+    /// Offers the cache some lattices' entries, as the store had them at this checkpoint. None may be empty.
+    pub fn preload(&mut self, checkpoint: crate::Position, entries: Vec<(crate::Bytes, crate::Bytes)>) {
+        self.storage_node.iter_mut().for_each(|it| it.disk.preload(checkpoint, &entries));
+    }
+
     /// Whether this node is a replica of a shard that has Raft groups.
     pub fn has_groups(&self) -> bool {
         self.env.groups > 0

@@ -22,6 +22,7 @@ pub use stores::{HeirStore, Source, Tail};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::bytes::{Bytes, decode, encode};
 use crate::crdt::digest_of_value;
@@ -44,8 +45,8 @@ pub struct HeirBuilder {
     node: NodeId,
     keys: Keys,
     large_bytes: usize,
-    /// The digest of each of the heir's buckets.
-    digests: Vec<u64>,
+    /// The digest of each of the heir's buckets. A host may count on several threads.
+    digests: Vec<AtomicU64>,
     lists: Lists,
     /// Each source's, with its partitions.
     reorderings: Vec<(Range<Partition>, Reordering)>,
@@ -72,7 +73,7 @@ impl HeirBuilder {
             node,
             keys,
             large_bytes: tuning.large_bytes,
-            digests: vec![0; keys.buckets() as usize],
+            digests: (0..keys.buckets()).map(|_| 0.into()).collect(),
             lists: Lists::new(layout, heir, keys),
             reorderings: recut.sources.iter().map(|&it| (layout.span(it), Reordering::of(recut, it))).collect(),
         })
@@ -106,7 +107,7 @@ impl HeirBuilder {
     }
 
     /// Counts all that the first copy has put in the heir's store.
-    pub fn count_all(&mut self, store: &dyn Store) {
+    pub fn count_all(&self, store: &dyn Store) {
         store.scan(&bound(Space::Lattice, 0), &bound(Space::Lattice, 1 << 32), &mut |key, stored| {
             self.count(store, key, stored);
             true
@@ -114,43 +115,36 @@ impl HeirBuilder {
     }
 
     /// Must be called before a later copy deletes this key or writes it, even with the same bytes: its parts may differ.
-    pub fn uncount(&mut self, store: &dyn Store, key: &[u8]) {
-        self.subtract(key, self.digest_at(store, key));
-    }
-
-    /// The two halves of [`HeirBuilder::uncount`], for a host that reads on several threads.
-    pub fn digest_at(&self, store: &dyn Store, key: &[u8]) -> Option<u64> {
-        let stored = Some(key).filter(|key| key[0] == Space::Lattice as u8).and_then(|key| store.get(key))?;
-        Some(self.digest(store, key, &stored))
-    }
-
-    pub fn subtract(&mut self, key: &[u8], digest: Option<u64>) {
-        digest.into_iter().for_each(|digest| self.add(key, digest.wrapping_neg()));
+    pub fn uncount(&self, store: &dyn Store, key: &[u8]) {
+        if let Some(stored) = HeirBuilder::is_counted(key).then(|| store.get(key)).flatten() {
+            self.subtract(key, self.digest(store, key, &stored));
+        }
     }
 
     /// Must be called once a later copy is whole, with each key that it has written.
-    pub fn count(&mut self, store: &dyn Store, key: &[u8], stored: &[u8]) {
-        if key[0] == Space::Lattice as u8 && !stored.is_empty() {
+    pub fn count(&self, store: &dyn Store, key: &[u8], stored: &[u8]) {
+        if HeirBuilder::is_counted(key) && !stored.is_empty() {
             self.add(key, self.digest(store, key, stored));
         }
     }
 
-    /// Does what [`HeirBuilder::count`] does while the copy is still under way, unless the value has parts. Returns whether it did.
-    pub fn count_if_whole(&mut self, key: &[u8], stored: &[u8]) -> bool {
-        if key[0] != Space::Lattice as u8 || stored.is_empty() {
-            return true;
-        }
-        let (_, stored) = Stamp::split(key, stored);
-        let is_whole = Head::decode(key, stored).is_none();
-        if is_whole {
-            self.add(key, digest_of_value(self.keys, key, stored, self.large_bytes));
-        }
-        is_whole
+    /// Whether a key's value has a digest.
+    pub fn is_counted(key: &[u8]) -> bool {
+        key[0] == Space::Lattice as u8
     }
 
-    fn add(&mut self, key: &[u8], digest: u64) {
-        let sum = &mut self.digests[self.keys.bucket(key) as usize];
-        *sum = sum.wrapping_add(digest);
+    /// The digest of such a value, unless it is empty or has parts. With this a host can count while a copy is under way.
+    pub fn digest_if_whole(&self, key: &[u8], stored: &[u8]) -> Option<u64> {
+        (!stored.is_empty() && !has_parts(key, stored))
+            .then(|| digest_of_value(self.keys, key, Stamp::split(key, stored).1, self.large_bytes))
+    }
+
+    pub fn add(&self, key: &[u8], digest: u64) {
+        self.digests[self.keys.bucket(key) as usize].fetch_add(digest, Relaxed);
+    }
+
+    pub fn subtract(&self, key: &[u8], digest: u64) {
+        self.add(key, digest.wrapping_neg());
     }
 
     fn digest(&self, store: &dyn Store, key: &[u8], stored: &[u8]) -> u64 {
@@ -187,7 +181,8 @@ impl HeirBuilder {
         self.apply_tails(&sources, store);
         let estate = Estate { layout, recut, heir, keys: self.keys, lists: &self.lists, sources };
         let mut writer = Writer::new(store);
-        let incarnation = meta::build(&estate, replica_index, &self.digests, &mut writer);
+        let digests = Vec::from_iter(self.digests.iter().map(|digest| digest.load(Relaxed)));
+        let incarnation = meta::build(&estate, replica_index, &digests, &mut writer);
         writer.flush();
         Ok(incarnation)
     }
@@ -200,7 +195,7 @@ impl HeirBuilder {
             let copy = |(key, stored): &(Bytes, Bytes)| Some((key.clone(), self.copy_of(key, stored)?[..].into()));
             entries.extend(changes.filter(|_| !is_lost).filter_map(copy));
         }
-        store.uncount(self, &Vec::from_iter(entries.iter().map(|(key, _)| &key[..])));
+        entries.iter().for_each(|(key, _)| self.uncount(store, key));
         store.put(&entries);
         entries.iter().for_each(|(key, stored): &(Bytes, Bytes)| self.count(store, key, stored));
         let homes = self.hashes_of_homes();
@@ -208,6 +203,10 @@ impl HeirBuilder {
             homes.flat_map(|home| sources.iter().flat_map(move |it| it.1.tail.within(Space::Group, home.clone())));
         self.follow_homes(store, changes.map(|(key, value)| (&key[..], &value[..])));
     }
+}
+
+fn has_parts(key: &[u8], stored: &[u8]) -> bool {
+    Head::decode(key, Stamp::split(key, stored).1).is_some()
 }
 
 fn heir_of(layout: &Layout, node: NodeId) -> Result<(Shard, usize), String> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 
-use super::HeirBuilder;
+use super::{HeirBuilder, has_parts};
 use crate::bytes::{decode, decode_all, decode_if_any};
 use crate::stored::key::{Hashes, Space, bound};
 use crate::stored::record::Record;
@@ -17,9 +17,6 @@ const MOST_BUFFERED: usize = 8 << 20;
 pub trait HeirStore: Store {
     /// Writes entries whose keys are distinct and ascend. An empty value deletes its key.
     fn put(&mut self, entries: &[(Bytes, Bytes)]);
-
-    /// Does what [`HeirBuilder::uncount`] does, for each key. These reads are most of what requests wait for.
-    fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]);
 }
 
 /// All that a retired replica has beyond its last checkpoint. It is no larger than a checkpoint.
@@ -47,6 +44,15 @@ impl Tail {
     /// The position of the checkpoint that the tail follows, if the tail is whole.
     pub fn checkpoint(&self) -> Option<Position> {
         self.checkpoint
+    }
+
+    /// Takes out the changes to these lattices' keys, unless their new values have parts. The host must copy and count them as
+    /// it does a checkpoint's, before [`HeirBuilder::finish`].
+    pub fn take_whole_lattices(&mut self, is_wanted: impl Fn(&[u8]) -> bool) -> Entries {
+        let is_taken = |(key, stored): &mut (Bytes, Bytes)| {
+            HeirBuilder::is_counted(key) && is_wanted(key) && (stored.is_empty() || !has_parts(key, stored))
+        };
+        self.entries.extract_if(.., is_taken).collect()
     }
 
     pub(super) fn within(&self, space: Space, hashes: Hashes) -> &[(Bytes, Bytes)] {

@@ -337,3 +337,56 @@ fn a_write_is_still_refused_in_time_if_the_heirs_never_start() {
         assert!(cluster.now - began < limit * MILLISECOND, "{} µs", cluster.now - began);
     }
 }
+
+#[test]
+fn heirs_that_have_little_time_to_spare_work_off_a_long_pause_and_nothing_is_refused() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 8..=8);
+    let recut = cluster.prepare(0, 1, 1);
+    cluster.commit(&recut);
+    let (heirs, mut sent) = (&recut.heirs[0].replicas, Vec::new());
+    // In each step of 20 ms seven adds come, and from the fortieth on the heirs' disks allow eight.
+    for step in 0..400 {
+        sent.extend((0..7).map(|nth| cluster.send(&format!("add k{step}-{nth} a"))));
+        cluster.wait(20 * MILLISECOND);
+        if step == 40 {
+            (0..3).for_each(|machine| cluster.switch(&recut, machine));
+            cluster.hung_logs.extend(heirs.iter().map(|&heir| (heir, Default::default())));
+        }
+        let waiting = Vec::from_iter(cluster.hung_logs.iter().map(|(&heir, batches)| (heir, batches.len())));
+        waiting.into_iter().for_each(|(heir, batches)| cluster.sync_together(heir, batches));
+    }
+    heirs.iter().for_each(|&heir| while cluster.sync_one(heir) {});
+    cluster.hung_logs.clear();
+    assert_eq!(sent.into_iter().filter(|&id| cluster.answer(id) != "Done").count(), 0);
+}
+
+#[test]
+fn a_cache_takes_preloaded_entries_only_of_its_last_checkpoint_and_never_in_place_of_a_change() {
+    let mut cluster = Cluster::new();
+    let add_and_restart = |cluster: &mut Cluster, item: &str| {
+        assert_eq!(cluster.ask(&format!("add k {item}")), "Done");
+        cluster.quiesce();
+        SETS.map(|node| {
+            cluster.input(node, Input::Checkpoint);
+            let data = cluster.data(node);
+            cluster.restart_with(node, data.clone());
+            let lattices = data.store.into_iter().filter(|(key, _)| key[0] == 1);
+            (data.checkpoint, Vec::from_iter(lattices.map(|(key, value)| (Bytes(key), Bytes(value)))))
+        })
+    };
+    let preload = |cluster: &mut Cluster, all: &[(Position, Vec<(Bytes, Bytes)>); 3]| {
+        let cached = cluster.figure(SETS[0], "cache_bytes");
+        for (node, (checkpoint, entries)) in SETS.into_iter().zip(all) {
+            let mut running = cluster.swap(node, None).unwrap();
+            running.preload(*checkpoint, entries.clone());
+            cluster.swap(node, Some(running));
+        }
+        cluster.figure(SETS[0], "cache_bytes") > cached
+    };
+    let (old, last) = (add_and_restart(&mut cluster, "a"), add_and_restart(&mut cluster, "b"));
+    assert_eq!([&old, &last].map(|entries| preload(&mut cluster, entries)), [false, true]);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("add k c"), "Done");
+    assert!(!preload(&mut cluster, &last));
+    assert_eq!(cluster.ask("read k"), "open abc");
+}

@@ -22,10 +22,6 @@ impl Store for Map {
 }
 
 impl HeirStore for Map {
-    fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]) {
-        keys.iter().for_each(|key| builder.uncount(self, key));
-    }
-
     fn put(&mut self, entries: &[(Bytes, Bytes)]) {
         assert!(entries.is_sorted_by(|a, b| a.0 < b.0), "a table's keys must ascend");
         touch(entries.len());

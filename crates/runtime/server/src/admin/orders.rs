@@ -147,6 +147,12 @@ impl Orders {
         (self.addresses, self.cluster, self.layout) = (digest_of_addresses(&cluster), cluster, Arc::new(layout));
     }
 
+    /// See [`Cluster::crowding`]. A gateway is spared half of it, since each request waits out its interval several times.
+    pub fn crowding(&self) -> usize {
+        let node = &self.cluster.nodes[self.id as usize];
+        self.cluster.crowding(node).div_ceil(if node.has_disk() { 1 } else { 2 })
+    }
+
     /// Tells the node what the latest map says of the others, beside its layout.
     pub fn describe_peers(&self, node: &mut Node) {
         node.set_near(self.cluster.near(self.id));

@@ -79,6 +79,7 @@ impl Driver {
 
     fn take_layout(&mut self, now: Time, layout: std::sync::Arc<becalm_node::Layout>) {
         self.admin.orders.describe_peers(&mut self.node);
+        self.batch_interval.follow_crowding(self.admin.orders.crowding());
         self.node.handle(now, Input::Layout(layout));
     }
 

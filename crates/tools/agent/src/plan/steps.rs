@@ -1,5 +1,6 @@
 //! The steps towards a map's goal, and how each changes the map.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::iter::repeat;
 
@@ -62,7 +63,9 @@ pub fn next_steps(map: &Map) -> Result<Vec<Step>> {
         targets.iter().filter(|it| firsts.contains(&it.first) && it.machines.iter().any(|it| now.contains(it))).count()
     };
     let (mut due, mut busy) = (Vec::from_iter(recuts.filter(is_due)), BTreeSet::new());
-    due.sort_by_cached_key(|it| (it.0.len() == 1, heirs_that_stay(it)));
+    // A shard costs the more for the groups that it has, so their merge leaves the others' copies the most time.
+    let groups_merged = |sources: &[Shard]| sources.get(1).map_or(0, |&shard| layout.groups(shard).count());
+    due.sort_by_cached_key(|it| (it.0.len() == 1, heirs_that_stay(it), Reverse(groups_merged(&it.0))));
     due.retain(|(sources, _)| {
         let machines = machines_of(map, layout.replicas(sources[0]));
         let hosts = BTreeSet::from_iter(machines.iter().map(|machine| &host_of(map, machine).name));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use becalm_cluster::{Cluster, Deployed, Duty, Map, Standing, Tier, Verdict};
+use becalm_node::Layout;
 use becalm_operate::place::{Ports, place};
 
 use super::replacement::replace_the_dead;
@@ -408,4 +409,26 @@ fn no_replica_starts_blank_where_a_peer_may_just_have_arrived() {
         record_verdicts(&mut map);
         carry_out(map);
     }
+}
+
+#[test]
+fn only_a_machine_with_more_shards_than_suit_its_cores_is_crowded() {
+    let crowding = |map: Map| {
+        let cluster = cluster(3, 3, 1).following(map.into()).unwrap();
+        cluster.nodes.iter().map(|node| cluster.crowding(node)).max().unwrap()
+    };
+    for cores in [&[1][..], &[2], &[6], &[8; 4], &[16, 8], &[4; 5]] {
+        assert_eq!(crowding(founded_on(&with_cores(cores))), 1, "{cores:?}");
+    }
+    let split = |map: Map| carry_out(Wish { shards: vec![(None, 8)], ..Wish::default() }.apply(&map).unwrap());
+    assert_eq!([founded_on(&with_cores(&[4])), founded(3, 3, 1)].map(split).map(crowding), [4, 1]);
+}
+
+#[test]
+fn the_tier_with_more_groups_is_merged_first() {
+    let mut map = founded(3, 3, 2);
+    let Layout { version, seed, nodes, .. } = map.first;
+    map.first = Layout::new(version, seed, map.first.tiers.clone(), nodes, |tier| [1, 3][usize::from(tier)]);
+    let map = Wish { shards: vec![(None, 1)], ..Wish::default() }.apply(&map).unwrap();
+    assert_eq!(Forecast::of(&map).unwrap().steps, ["merge 2 shards of ledger", "merge 2 shards of store"]);
 }

@@ -34,8 +34,9 @@ pub struct Timers {
     ailing_since: BTreeMap<NodeId, Instant>,
     /// The version beyond which some agent had accepted a map, at the last turn.
     doubted: Option<u64>,
-    /// How long the last round of copying took.
+    /// How long the last round of copying took, and how long ago the present one began.
     last_round: Duration,
+    pub age_of_round: Duration,
     /// The open recut, and how many of its rounds have been too slow since its last attempt. A replica that lags for a moment does
     /// not undo them, or a disk that stalls now and then would put the vote off for ever.
     slow_rounds: (u64, i32),
@@ -54,11 +55,6 @@ impl Timers {
             layout.shards().map(|it| layout.replicas(it)).flat_map(|all| all.iter().map(move |&id| (all, id)));
         let leavers = replicas.filter(|&(_, id)| is_leaving(map, &map.nodes[id as usize].machine));
         time(&mut self.ailing_since, leavers.filter(|&(all, id)| survey.is_ailing(map, all, id)).map(|it| it.1), now);
-    }
-
-    /// Whether a recut is about to be voted on. What is written from the end of a round until the vote is copied while requests wait.
-    pub fn has_brief_rounds(&self, map: &Map) -> bool {
-        map.recut.as_ref().is_some_and(|open| open.rounds > 0) && self.last_round <= SLOW_ROUND
     }
 
     /// An agent that leaves the planning to another does not hear who comes back meanwhile.
@@ -138,6 +134,8 @@ fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &mut Tim
     let estates = Estate::all(map, &open.recut);
     let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
     let jobs = estates.iter().map(|estate| survey.job(map, estate.sources[0], estate.job()));
+    let age = jobs.clone().flatten().map(|job| job.age).max().unwrap_or_default();
+    timers.age_of_round = age;
     let has_rested = timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || now - at > BETWEEN_ATTEMPTS);
     if !has_rested || timers.slow_rounds.0 != open.since {
         timers.slow_rounds = (open.since, 0);
@@ -145,7 +143,6 @@ fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &mut Tim
     if !has_rested || survey.obstacle_at(map, &sources).is_some() {
         open.rounds = 0;
     } else if jobs.clone().all(|job| job.is_some_and(|job| job.copied_at == Some(map.version))) {
-        let age = jobs.flatten().map(|job| job.age).max().unwrap_or_default();
         let has_levelled_off = 4 * age >= 3 * std::mem::replace(&mut timers.last_round, age);
         match age <= QUICK_ROUND
             || has_levelled_off && age <= SLOW_ROUND.mul_f64(1.2f64.powi(timers.slow_rounds.1.min(99)))

@@ -202,10 +202,6 @@ impl Store for Shared {
 }
 
 impl HeirStore for Shared {
-    fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]) {
-        keys.iter().for_each(|key| builder.uncount(self, key));
-    }
-
     fn put(&mut self, entries: &[(Bytes, Bytes)]) {
         write(&mut self.0.borrow_mut(), entries.iter().map(|(key, value)| (&key[..], &value[..])));
     }

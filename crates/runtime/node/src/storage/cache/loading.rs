@@ -5,10 +5,11 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::{Cache, HEAVY, Item};
+use crate::Bytes;
 use crate::fatal::FatalOnPanic;
 use crate::prefetch::{GROUP, Group};
 use crate::storage::fetches::{ColdKeys, Deferred, name_of_range};
-use crate::storage::key::{Key, Space, bound};
+use crate::storage::key::{Key, Space, bound, hash_of};
 use crate::storage::parts::{Head, key_of_part};
 use crate::stored::{GONE, Stamp};
 
@@ -49,6 +50,15 @@ impl Cache {
             for (at, found) in self.probe(group, true) {
                 found.into_iter().for_each(|found| _ = self.admit(group[at], found));
             }
+        }
+    }
+
+    /// Caches these entries of the store, unless their keys are cached already. They must be as the store has them now.
+    pub fn preload(&mut self, entries: &[(Bytes, Bytes)]) {
+        for group in entries.chunks(GROUP) {
+            self.prefetch(&Group::from_iter(group.iter().map(|(key, _)| hash_of(key))));
+            // A long value is left until it is needed.
+            group.iter().for_each(|(key, stored)| _ = self.admit(key, Found::of(key, stored)));
         }
     }
 
