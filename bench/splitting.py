@@ -26,7 +26,8 @@ def seconds_for(carts: float) -> int:
 
 def start_agents(cell: Cell) -> None:
     for host, cores in cell.hosts.items():
-        command = [cell.setup.becalm, "agent", cell.folder, "--machine", host]
+        # Linux shares the cores between sessions. In the generator's, an agent would get a small part of a node's share.
+        command = ["setsid", cell.setup.becalm, "agent", cell.folder, "--machine", host]
         command += ["--bin", cell.setup.binaries, "--dir", cell.folder / host]
         log = cell.stack.enter_context(open(cell.folder / f"{host}.agent.log", "w"))
         cell.stack.enter_context(running(command, cores, SECRETS, log))

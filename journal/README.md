@@ -12,7 +12,7 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 | The compiler | [Emitted code](emitted-code.md) · [the encoding of values](value-encoding.md) · [settings travel with the event](settings.md) · [edits and versions](versions.md) · [edits by clauses](clauses.md) · [guards](guards.md) · [the tag of a `?` field](tags.md) · [ids that outlast edits](lasting-ids.md) · [the budget](budget.md) · [the size of a step](code-size.md) · [the plan](plan.md) · [rewrites](rewrites.md) · [deltas](deltas.md) · [compiled ends](compiled-ends.md) · [a fault after a call](after-a-call.md) · [judging what has served](judging-old-edits.md) · [a version is served once](served-once.md) · [a workflow logs its budget and its stop](logged-budget.md) · [added roles](added-roles.md) · [one consent for old data](old-data.md) |
 | The protocols | [One lattice](one-lattice.md) · [checking for room](checking-for-room.md) · [why that takes a round trip](one-round-trip.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [its commands](prepare-and-init.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [going on after the answer](early-answers.md) · [deadlines](deadlines.md) · [signed tokens](signed-tokens.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [two reads in one message](joint-reads.md) · [reading a held key](held-keys.md) · [old disks](old-disks.md) · [shares of waiting work](shares.md) · [sure time](sure-time.md) · [no single clock decides](no-single-clock.md) |
 | Paying once | [Naming the effects](naming-the-effects.md) · [calls in doubt](calls-in-doubt.md) · [pinning a call to its account](pinned-accounts.md) · [the hold after a forced recovery](the-hold.md) · [recounts](recounts.md) · [lending answers](lending.md) · [receipts before resuming](receipts.md) · [a count names its increments](named-increments.md) · [a forced recovery assumes the worst](assuming-the-worst.md) · [a deposed leader's answer](lost-answers.md) · [forgotten flags](forgotten-flags.md) |
-| Stored data | [Formats](formats.md) · [data of earlier releases](fixtures.md) · [expiry](expiry.md) · [erasure](erasure.md) · [overtaken merges](overtaken-merges.md) · [deleting on proof](deleting-on-proof.md) · [a model of resharding](resharding.md) · [names by partition](names-by-partition.md) · [images](images.md) · [export](export.md) · [importing](send.md) · [showing one key](show.md) · [backup and restore](backup.md) · [splitting and merging](recuts.md) · [the map and the agents](moving.md) · [growing under load](growing.md) · [shorter switches](short-switches.md) · [the audit of keys](audit-of-keys.md) · [placing nodes](placing.md) · [converting old formats](migrate.md) · [every copy is accounted for](copies.md) · [leftovers that peers vouch for](leftovers.md) |
+| Stored data | [Formats](formats.md) · [data of earlier releases](fixtures.md) · [expiry](expiry.md) · [erasure](erasure.md) · [overtaken merges](overtaken-merges.md) · [deleting on proof](deleting-on-proof.md) · [a model of resharding](resharding.md) · [names by partition](names-by-partition.md) · [images](images.md) · [export](export.md) · [importing](send.md) · [showing one key](show.md) · [backup and restore](backup.md) · [splitting and merging](recuts.md) · [the map and the agents](moving.md) · [growing under load](growing.md) · [shorter switches](short-switches.md) · [why splits refused requests](unnoticed-splits.md) · [the audit of keys](audit-of-keys.md) · [placing nodes](placing.md) · [converting old formats](migrate.md) · [every copy is accounted for](copies.md) · [leftovers that peers vouch for](leftovers.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [routing by key](routing.md) · [the client for calls](call-client.md) · [calls over HTTP/2](calls-over-http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [surges at the edge](surges-at-the-edge.md) · [clients' sockets](client-sockets.md) · [a gateway's roofline, and its send thread](send-thread.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) · [cold keys](cold-keys.md) · [the cache](cache.md) · [the cost of the store and the log](store-costs.md) · [the slow seconds of a long run](slow-seconds.md) · [why backlogs lasted](backlogs.md) · [power cuts](power-cuts.md) · [consent to clear text](clear-text.md) · [output and signals](output-and-signals.md) · [host names](host-names.md) · [proxies and certificates](proxies.md) · [web pages](origins.md) · [the last reported scripts and leads](reported-leads.md) |
 | At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [before hubs](before-hubs.md) · [hubs](hubs.md) · [slowness adds no traffic](slowness-adds-no-traffic.md) · [fewer packets](packets.md) · [resends](resends.md) · [the collapse on 30 machines](admitting-workflows.md) · [copies for a slow shard](copies-for-a-slow-shard.md) · [real machines](real-machines.md) |
 | Bugs | [One file for each](bugs/README.md): how it showed, its cause, its fix and its test · [the documents' caveats, judged](caveats.md) · [the known faults of 0.4.0, judged](known-faults.md) · [its documents' contradictions](contradictions.md) · [the fixes of 0.6.0](fixes-of-0.6.0.md) · [its known issues, judged](judging-known-issues.md) |

@@ -69,6 +69,7 @@ The runs after the first two also skipped the syncs of all but a subfolder's own
 An agent's `fork` takes 15 to 45 ms for each heir. It could be avoided if a node gave itself its session. That was written and dropped, since the binaries of an earlier release would then stay in reach of the terminal.
 
 ## What is left
+[A later entry](unnoticed-splits.md) goes on from here.
 Heirs are not started, connected or warm before the switch. Reads of cold keys are 40% of their CPU while they work off what has waited. To start them early, a node would have to open its store after its ports, and take over its sources' ports.
 
 The row has not been run with ten million carts, nor on a quiet host. So nothing shows yet that the pause does not grow with the data.

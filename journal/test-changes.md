@@ -1693,3 +1693,7 @@ These have yet to be read by somebody who did not write them.
 | The simulator's oracle | The two steps of a joint read are judged as meeting at its testimony | [Neither takes place while the gateway traces it](joint-reads.md#the-simulator) |
 | `quillmart` in `sim-tests/tests/examples.rs` | Its seeds must take three more paths | |
 | `Bug::JointReadTrustsNewFacts` is left out of `every_bug_planted_…` | It is new | `protocols/joint_reads.rs` plants it |
+
+## Row 10 of the scorecard
+Its agents now run in sessions of their own, as its nodes always did. In the generator's, Linux gave them a small part of a node's share of their machine's cores.
+Its rate, traffic and limits are the same. [That alone](unnoticed-splits.md#what-each-gained) shortened the first pause, and did not lessen the refusals. No second reader has judged it yet.
