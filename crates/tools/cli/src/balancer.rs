@@ -36,7 +36,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let mut listen = args.listen;
-    Follower::new(&args.source).run(args.reload.is_some(), |map| {
+    Follower::new(&args.source).run(args.reload.is_some(), |_, map| {
         let shown = args.to.display();
         let old = read_own(&args.to, haproxy::BEGIN, "a configuration that this command wrote")?;
         if let (Some(old), Some(address)) = (&old, listen) {

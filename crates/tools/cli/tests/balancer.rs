@@ -252,6 +252,10 @@ fn a_routing_map_that_is_kept_current_has_the_gateways_weights_and_marks_the_rou
     let weight_of = |machine: &String| ["0", "1", "100"][machines.iter().position(|it| it == machine).unwrap().min(2)];
     let expected = Vec::from_iter(site.cluster.http_nodes().map(|(_, node)| weight_of(&node.machine)));
     await_that(|| all("gateways", "weight") == expected);
+    // Weights do not wait for a look at the cluster, which now fails.
+    site.write("cluster.toml", "not a cluster");
+    site.probes.lock().unwrap().lines.clear();
+    await_that(|| !all("gateways", "weight").contains(&"1".into()));
     follower.kill().and_then(|()| follower.wait()).unwrap();
     assert_eq!(all("routes", "only_reads"), ["true", "true", "true", "true", "true", "false"]);
 }

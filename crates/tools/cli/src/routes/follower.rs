@@ -1,7 +1,6 @@
 //! Works out a cluster's routing map, and again whenever its machines, its shards or its program change.
 //!
-//! While nothing changes, it asks one node at a time, so its cost does not grow with the cluster. Only weights are asked of
-//! every gateway, over connections that stay open.
+//! While nothing changes, it asks one node at a time, so its cost does not grow with the cluster.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -11,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use becalm_agent::Agents;
 use becalm_cluster::{Cluster, Map, Node};
-use becalm_operate::admin::{Admin, KeptConnections};
+use becalm_operate::admin::Admin;
 use becalm_operate::routing::RoutingMap;
 
 use super::names::Names;
@@ -21,7 +20,6 @@ use crate::terminal::printable;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(2);
-const TIMEOUT_FOR_A_WEIGHT: Duration = Duration::from_millis(500);
 /// HAProxy can lose a signal that comes while it is reloading. So a map that is published within this long of the one
 /// before is published again after as long.
 const LONGEST_RELOAD: Duration = Duration::from_secs(10);
@@ -39,44 +37,36 @@ pub struct Source {
 
 pub struct Follower<'a> {
     source: &'a Source,
-    /// Whether the map has the gateways' present weights. HAProxy asks for those itself.
-    pub has_weights: bool,
     /// The latest map that the agents have given.
     map: Option<Arc<Map>>,
     /// The program that most nodes serve, after its version.
     served: Option<(u64, Loaded)>,
     names: Names,
-    to_gateways: KeptConnections,
     looks: usize,
     last_heard: Instant,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(source: &'a Source) -> Follower<'a> {
-        Follower {
-            source,
-            has_weights: false,
-            map: None,
-            served: None,
-            names: Names::default(),
-            to_gateways: KeptConnections::default(),
-            looks: 0,
-            last_heard: Instant::now(),
-        }
+        Follower { source, map: None, served: None, names: Names::default(), looks: 0, last_heard: Instant::now() }
     }
 
     /// Gives the routing map to `publish`, which says what it has done. If this `follows`, it goes on for ever, and a failure
     /// after the first map is only reported and tried again, since a stale map costs only time.
-    pub fn run(mut self, follows: bool, mut publish: impl FnMut(&RoutingMap) -> Result<String>) -> Result<()> {
+    pub fn run(
+        mut self,
+        follows: bool,
+        mut publish: impl FnMut(&Cluster, &RoutingMap) -> Result<String>,
+    ) -> Result<()> {
         let say = |line: &str| eprintln!("{}", printable(line));
         let (mut published, mut complaint) = (None, None);
         let (mut published_at, mut may_be_lost) = (None::<Instant>, false);
         loop {
-            let outcome = self.look().and_then(|map| {
+            let outcome = self.look().and_then(|(cluster, map)| {
                 let is_soon = published_at.is_some_and(|at| at.elapsed() < LONGEST_RELOAD);
                 if published.as_ref() != Some(&map) || may_be_lost && !is_soon {
                     let (gateways, shards) = (map.gateways.len(), map.tiers.iter().flatten().count());
-                    say(&format!("{}. Gateways: {gateways}. Shards: {shards}.", publish(&map)?));
+                    say(&format!("{}. Gateways: {gateways}. Shards: {shards}.", publish(&cluster, &map)?));
                     (published, published_at, may_be_lost) = (Some(map), Some(Instant::now()), is_soon);
                 }
                 Ok(())
@@ -93,18 +83,15 @@ impl<'a> Follower<'a> {
         }
     }
 
-    fn look(&mut self) -> Result<RoutingMap> {
+    fn look(&mut self) -> Result<(Cluster, RoutingMap)> {
         self.looks += 1;
         let cluster = self.cluster()?;
         let given = self.source.program.as_deref().map(load_leniently).transpose()?;
         let loaded = given.as_ref().map_or_else(|| self.program(&cluster), Ok)?;
         let (version, layout) = (becalm_emit::version(loaded.to_emit()), loaded.layout_in(&cluster)?);
         let mut map = RoutingMap::of(&cluster, &loaded.program, version, &layout)?;
-        if self.has_weights {
-            map.ask_for_weights(&Admin::keeping(&cluster, TIMEOUT_FOR_A_WEIGHT, &mut self.to_gateways)?);
-        }
         self.names.resolve(&mut map.gateways);
-        Ok(map)
+        Ok((cluster, map))
     }
 
     /// The node whose turn it is to be asked.

@@ -2,9 +2,11 @@
 
 mod follower;
 mod names;
+mod weights;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 
@@ -26,10 +28,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     read_own(&args.to, "\"hash_seed\":", "a routing map")?;
-    let mut follower = Follower::new(&args.source);
-    follower.has_weights = args.follow;
-    follower.run(args.follow, |map| {
-        write_privately(&args.to, &(serde_json::to_string_pretty(map)? + "\n"))?;
+    let file = Arc::new(weights::MapFile::new(args.to.clone()));
+    if args.follow {
+        let file = file.clone();
+        std::thread::spawn(move || file.follow_weights());
+    }
+    Follower::new(&args.source).run(args.follow, |cluster, map| {
+        file.replace(cluster, map)?;
         Ok(format!("Wrote {}", args.to.display()))
     })
 }
