@@ -83,9 +83,8 @@ impl Balancer {
             *rate = (second, if rate.0 == second { rate.1 + 1 } else { 1 });
             let cell = if rate.1 > HOT_RATE { &table.present } else { table.cell_at(op, partition) };
             let is_up = |gateway: usize| Some(gateway) != last && pool.is_healthy(gateway, now);
-            // A gateway is considered as often as its weight says, and always if none of its cell is heavier.
-            let heaviest = cell.iter().filter(|&&gateway| is_up(gateway)).map(|&gateway| self.weights[gateway]).max();
-            let least_weight = random.random_range(1..=heaviest.unwrap_or(0).max(1));
+            let weights = cell.iter().filter(|&&gateway| is_up(gateway)).map(|&gateway| self.weights[gateway]);
+            let least_weight = draw_weight(weights, random);
             let is_usable = |&gateway: &usize| is_up(gateway) && self.weights[gateway] >= least_weight;
             let outside = table.present.iter().copied().filter(|gateway| !cell.contains(gateway)).filter(is_usable);
             // Of gateways that are equally busy, each is as likely as the next.
@@ -105,6 +104,17 @@ impl Balancer {
         };
         pool.choose(preferred, now)
     }
+}
+
+/// The weight of a gateway that is drawn by weight, or 1 if none has any. A light gateway is the least busy whenever it is
+/// considered, so it must be considered only for its share of the requests.
+fn draw_weight(mut weights: impl Iterator<Item = u8> + Clone, random: &mut SmallRng) -> u8 {
+    let mut left = random.random_range(0..weights.clone().map(i32::from).sum::<i32>().max(1));
+    let is_drawn = |&weight: &u8| {
+        left -= i32::from(weight);
+        left < 0
+    };
+    weights.find(is_drawn).unwrap_or(1)
 }
 
 #[cfg(test)]
@@ -196,6 +206,13 @@ mod tests {
         assert_eq!(rig.chosen(Some(1)), [0]);
         rig.balancer.weights[..2].fill(0);
         assert_eq!(rig.chosen(None), [2, 3]);
+    }
+
+    #[test]
+    fn a_light_gateway_is_considered_for_its_share_of_all_the_weight() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let drawn = (0..100_000).filter(|_| draw_weight([100, 1, 100].into_iter(), &mut random) == 1).count();
+        assert!((400..600).contains(&drawn), "{drawn}");
     }
 
     #[test]
