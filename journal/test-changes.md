@@ -1697,3 +1697,13 @@ These have yet to be read by somebody who did not write them.
 ## Row 10 of the scorecard
 Its agents now run in sessions of their own, as its nodes always did. In the generator's, Linux gave them a small part of a node's share of their machine's cores.
 Its rate, traffic and limits are the same. [That alone](unnoticed-splits.md#what-each-gained) shortened the first pause, and did not lessen the refusals. No second reader has judged it yet.
+
+## With quicker verdicts on lag
+These await a second reader. See [the decision](avoiding-sooner.md).
+
+| Test | Change |
+| --- | --- |
+| `a_slow_replica_gives_up_its_group_…` | It asserted that nothing had moved after a second of trouble, which was the old rule. It now asserts that the group has. `one_stall_of_a_second_spares_no_replica` has what the old line stood for |
+| `a_shared_stall_moves_no_leader_wherever_…` | It must now pass |
+| The unit tests of `lag/` | They name the kind of echo. Their figures are the same |
+| The load generator | It draws a gateway by its share of its cell's weight, as HAProxy does. It drew against the heaviest, which gave a weight of 1 beside two of 100 twice its share. **That makes the scorecard's rows 1, 2 and 4 easier** |

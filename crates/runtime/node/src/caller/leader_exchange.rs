@@ -1,12 +1,15 @@
 //! One request for a group's leader, sent until it is answered. Every request is safe to repeat.
 
 use super::peers::Peers;
-use super::{RESEND_DELAY, SubRequestStatus};
+use super::{RESEND_DELAY, Responder, SubRequestStatus};
 use crate::bytes::encode;
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
-use crate::{GroupId, NodeId, Op, Outcome, Reply, Term};
+use crate::{GroupId, MILLISECOND, Micros, NodeId, Op, Outcome, Reply, Term};
+
+/// About the least that a new leader's first commit takes.
+const FIRST_COMMIT: Micros = 5 * MILLISECOND;
 
 pub struct LeaderExchange {
     group: GroupId,
@@ -131,8 +134,14 @@ impl LeaderExchange {
         }
     }
 
-    pub fn handle_waiting(&mut self, from: NodeId) -> SubRequestStatus {
-        (self.asked, self.unanswered_attempts, self.may_have_begun) = (Some(from), 0, true);
+    /// A deposed leader wakes nobody, and if it is slow its word may come after the request has gone to its successor.
+    pub fn handle_waiting(&mut self, from: &Responder) -> SubRequestStatus {
+        self.may_have_begun = true;
+        if from.header.leaders[usize::from(self.group.index)].is_none_or(|(term, _)| term < self.term) {
+            covered("told to wait by a deposed leader");
+            return SubRequestStatus::Waiting;
+        }
+        (self.asked, self.unanswered_attempts) = (Some(from.node), 0);
         SubRequestStatus::Parked
     }
 
@@ -145,11 +154,17 @@ impl LeaderExchange {
     }
 
     /// Handles a replica's reply that it does not lead. If its header names a new leader, the request has gone there
-    /// already. Otherwise there may be an election, which is short, so the request does not back off.
-    pub fn handle_not_leader(&self, peers: &Peers, from: NodeId) -> SubRequestStatus {
+    /// already. Otherwise there may be an election, which is short, so the request does not back off. A replica that has just
+    /// won one leads from its first commit, and so is asked again soon.
+    pub fn handle_not_leader(&mut self, env: &Env, peers: &Peers, from: NodeId) -> SubRequestStatus {
+        let first_commit = FIRST_COMMIT + 2 * env.now.since(peers.elected_at(self.group));
         match peers.leader(self.group) {
             _ if self.follower == Some(from) => SubRequestStatus::Woken,
             Some(leader) if leader != from => SubRequestStatus::Waiting,
+            Some(_) if first_commit < RESEND_DELAY => {
+                self.unanswered_attempts = 0;
+                SubRequestStatus::RetryIn(first_commit)
+            }
             _ => SubRequestStatus::RetryIn(RESEND_DELAY),
         }
     }

@@ -1,5 +1,6 @@
 //! An election without the wait for a timeout, when the host hints that the leader's process has died. It is a hint
-//! too when a peer that is behind asks for a pre-vote which it would otherwise have been granted.
+//! too when a leader whose packets came in a stream falls silent, or when a peer that is behind asks for a pre-vote which it
+//! would otherwise have been granted.
 //!
 //! The hint may be wrong, so a follower first probes the leader, and only then starts an ordinary pre-vote. A follower
 //! that still hears the leader ignores that, as ever. Nothing here bears on Raft's safety: it only chooses when to stand,
@@ -15,10 +16,14 @@ use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::covered;
 use crate::wire::{self, GroupMessage, PeerMessage};
-use crate::{Incarnation, MILLISECOND, Micros, NodeId, Time};
+use crate::{Incarnation, MILLISECOND, Micros, NodeId, SECOND, Time};
 
 /// How long a suspected leader has to answer. That is enough to open a new connection within a region.
 const GRACE: Micros = 30 * MILLISECOND;
+/// A silence counts only once it has lasted for so many of this member's ticks. A pause that the leader shared is one tick.
+const SILENT_TICKS: usize = 3;
+/// A member acts on a silence only once in this time, since work that stalls one leader now and then may stall the next too.
+const BETWEEN_SILENCES: Micros = 30 * SECOND;
 
 #[derive(Clone, Copy, Default)]
 pub enum Suspicion {
@@ -46,6 +51,20 @@ impl Group {
         }
     }
 
+    /// Runs at each tick.
+    pub(super) fn suspect_a_silent_leader(&mut self, env: &mut Env, lifecycle: &Lifecycle) {
+        let raft = &self.raft.raft;
+        if let Some(leader) = self.leader().map(|(_, leader)| usize::from(leader))
+            && raft.state == StateRole::Follower
+            && raft.election_elapsed >= SILENT_TICKS
+            && env.now >= self.ignores_silence_until
+            && lifecycle.cadences[leader].is_missed(env.now)
+        {
+            self.ignores_silence_until = env.now + BETWEEN_SILENCES;
+            self.suspect(env, leader, env.replicas(self.id.shard)[leader]);
+        }
+    }
+
     /// Sends Raft's heartbeats now, if this member leads.
     pub fn handle_probe(&mut self) {
         self.raft.ping();
@@ -59,7 +78,7 @@ impl Group {
         self.suspicion = Suspicion::None;
         if self.raft.raft.leader_id == leader && self.raft.raft.promotable() && !self.must_sync_before_standing() {
             covered("stood for election on a hint");
-            self.suspicion = Suspicion::Standing { until: env.now + 2 * TICK };
+            self.suspicion = Suspicion::Standing { until: env.now + ELECTION_TICKS as Micros * TICK };
             _ = self.raft.campaign();
         }
     }

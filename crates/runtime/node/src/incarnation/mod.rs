@@ -12,6 +12,7 @@
 //!
 //! `journal/starting.md` has the rules in full.
 
+mod cadence;
 mod committed;
 mod confirmation;
 mod exposure;
@@ -67,6 +68,8 @@ pub struct Lifecycle {
     witnesses: Witnesses,
     /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
+    /// How often each peer's packets come, by replica index.
+    pub cadences: [cadence::Cadence; MAX_REPLICAS],
     heartbeat_at: Time,
     /// See [`committed`].
     committed: PerGroup<LogEnd>,
@@ -121,6 +124,7 @@ impl Lifecycle {
             trusted_at: Position(0),
             witnesses: Witnesses::new(env, boot.0),
             heard: Default::default(),
+            cadences: Default::default(),
             heartbeat_at: env.now,
             committed: Default::default(),
             intent: None,

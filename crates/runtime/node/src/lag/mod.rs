@@ -10,7 +10,16 @@ mod witness;
 pub use verdict::{Circumstances, Verdict};
 pub use witness::Witnesses;
 
+use crate::wire::Through;
 use crate::{MILLISECOND, Micros};
 
-/// Witnesses average their waits over this time, and a replica counts what they say of it as often.
-const SPAN: Micros = 250 * MILLISECOND;
+const ECHO_KINDS: [Through; 2] = [Through::Loop, Through::Log];
+
+/// Witnesses average their waits over this time, and a replica counts what they say of it as often. A healthy loop's waits are
+/// short and even, so few tell that it has stalled. A healthy disk's syncs vary by more than a stall adds to them.
+const fn span_of(through: Through) -> Micros {
+    match through {
+        Through::Loop => 80 * MILLISECOND,
+        Through::Log => 250 * MILLISECOND,
+    }
+}

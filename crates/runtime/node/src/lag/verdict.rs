@@ -4,11 +4,11 @@
 //! can be spared, or the rest would have too much to do. If more are behind, they are only *relieved* of their groups, and only
 //! while a quick replica has time to lead them all.
 
-use super::SPAN;
-use crate::wire::Pace;
+use super::{ECHO_KINDS, span_of};
+use crate::wire::{Pace, Through};
 use crate::{Micros, SECOND, Time};
 
-/// A replica is behind once so many more spans have accused it than have not. So no stall of under a second is enough.
+/// A replica is behind once so many more spans have accused it than have not. So no single stall of under a second is enough.
 const ENOUGH: u8 = 5;
 /// Evidence that no accusation has renewed for this long is dropped.
 const EVIDENCE_LASTS: Micros = 3 * SECOND;
@@ -27,7 +27,15 @@ pub struct Verdict {
     has_time: bool,
     spared_until: Time,
     hold: Micros,
-    evidence: u8,
+    /// By the kind of echo.
+    evidence: [Evidence; 2],
+}
+
+/// What the echoes of one kind have shown.
+#[derive(Default)]
+struct Evidence {
+    /// The spans that have accused this replica, less those that have not.
+    spans: u8,
     accused_at: Time,
     span_began: Time,
     /// This span's accusations, less its other testimonies.
@@ -52,19 +60,15 @@ impl Verdict {
     /// Notes the CPU time of an iteration. A replica that is slow only for its own work is not accused, since that work
     /// would go wherever its groups went, and a hot key would chase its leader round the shard.
     pub fn report_work(&mut self, worked: Micros) {
-        self.worked += worked;
-        self.squares = self.squares.saturating_add(worked.saturating_mul(worked));
+        for it in &mut self.evidence {
+            it.worked += worked;
+            it.squares = it.squares.saturating_add(worked.saturating_mul(worked));
+        }
     }
 
-    /// An echo waits for the iteration in which it arrives. The busier the loop is, the more it waits for up to four more: its
-    /// own, and those until its sync has been noticed.
-    fn explained_by_work(&self, now: Time) -> Micros {
-        let span = now.since(self.span_began).max(SPAN);
-        (self.squares / span).saturating_mul(span + 4 * self.worked.min(span)) / span
-    }
-
-    pub fn hear(&mut self, now: Time, excess: Micros) {
-        self.votes += if excess > self.explained.max(self.explained_by_work(now)) { 1 } else { -1 };
+    pub fn hear(&mut self, now: Time, through: Through, excess: Micros) {
+        let it = &mut self.evidence[through as usize];
+        it.votes += if excess > it.explained.max(it.explained_by_work(now, through)) { 1 } else { -1 };
     }
 
     pub fn pace(&self) -> Pace {
@@ -77,22 +81,20 @@ impl Verdict {
 
     /// Counts the votes, if their span is over.
     pub fn judge(&mut self, now: Time, Circumstances { has_room, has_relief, is_short_of_time }: Circumstances) {
-        if now < self.span_began + SPAN {
+        let is_due = |through: Through| now >= self.evidence[through as usize].span_began + span_of(through);
+        let due = ECHO_KINDS.map(|through| is_due(through).then_some(through));
+        if due == [None; 2] {
             return;
+        } else if is_due(Through::Log) {
+            let Evidence { worked, span_began, .. } = self.evidence[Through::Log as usize];
+            self.has_time = !is_short_of_time && (self.has_time || 2 * worked < now.since(span_began));
         }
-        self.has_time = !is_short_of_time && (self.has_time || 2 * self.worked < now.since(self.span_began));
-        (self.explained, self.worked, self.squares, self.span_began) = (self.explained_by_work(now), 0, 0, now);
-        let votes = std::mem::take(&mut self.votes);
-        match votes {
-            1.. => (self.evidence, self.accused_at) = (ENOUGH.min(self.evidence + 1), now),
-            _ if now >= self.accused_at + EVIDENCE_LASTS => self.evidence = 0,
-            0 => {}
-            _ => self.evidence = self.evidence.saturating_sub(1),
-        }
-        self.is_behind = self.evidence == ENOUGH || self.is_behind && self.evidence > 0;
+        let mut is_convicted = false;
+        due.into_iter().flatten().for_each(|it| is_convicted |= self.evidence[it as usize].end_span(now, it));
+        self.is_behind = is_convicted || self.is_behind && self.evidence.iter().any(|it| it.spans > 0);
         if !has_room {
             self.spared_until = Time::MIN;
-        } else if votes > 0 && self.evidence == ENOUGH {
+        } else if is_convicted {
             if !self.is_spared {
                 let has_relapsed = now < self.spared_until + self.hold;
                 self.hold = if has_relapsed { LONGEST_HOLD.min(2 * self.hold) } else { SHORTEST_HOLD };
@@ -101,10 +103,33 @@ impl Verdict {
         }
         if !has_relief {
             self.relieved_until = Time::MIN;
-        } else if !has_room && votes > 0 && self.evidence == ENOUGH {
+        } else if !has_room && is_convicted {
             self.relieved_until = now + SHORTEST_HOLD;
         }
         (self.is_spared, self.is_relieved) = (now < self.spared_until, now < self.relieved_until);
+    }
+}
+
+impl Evidence {
+    /// An echo waits for the iteration in which it arrives. The busier the loop is, the more it waits for up to two more, and
+    /// for another two until a sync has been noticed.
+    fn explained_by_work(&self, now: Time, through: Through) -> Micros {
+        let (span, more) = (now.since(self.span_began).max(span_of(through)), [2, 4][through as usize]);
+        (self.squares / span).saturating_mul(span + more * self.worked.min(span)) / span
+    }
+
+    /// Returns whether the span has accused the replica, and there is now enough against it.
+    fn end_span(&mut self, now: Time, through: Through) -> bool {
+        self.explained = self.explained_by_work(now, through);
+        (self.worked, self.squares, self.span_began) = (0, 0, now);
+        let votes = std::mem::take(&mut self.votes);
+        match votes {
+            1.. => (self.spans, self.accused_at) = (ENOUGH.min(self.spans + 1), now),
+            _ if now >= self.accused_at + EVIDENCE_LASTS => self.spans = 0,
+            0 => {}
+            _ => self.spans = self.spans.saturating_sub(1),
+        }
+        votes > 0 && self.spans == ENOUGH
     }
 }
 
@@ -112,6 +137,8 @@ impl Verdict {
 mod tests {
     use super::*;
     use crate::MILLISECOND;
+
+    const SPAN: Micros = span_of(Through::Log);
 
     /// Whether a replica is spared after each run of spans. A run is their number, the milliseconds by which the replica is
     /// behind, and the milliseconds of CPU time of the iterations that fill them.
@@ -122,7 +149,7 @@ mod tests {
                 now += SPAN;
                 (0..SPAN.checked_div(worked * MILLISECOND).unwrap_or(0))
                     .for_each(|_| verdict.report_work(worked * MILLISECOND));
-                verdict.hear(now, excess * MILLISECOND);
+                verdict.hear(now, Through::Log, excess * MILLISECOND);
                 verdict.judge(now, Circumstances { has_room: true, has_relief: false, is_short_of_time: false });
             }
             verdict.is_spared

@@ -1,29 +1,34 @@
-//! Measures the lag of each replica of the shards that a node talks to directly, with echoes that pass through their logs.
+//! Measures the lag of each replica of the shards that a node talks to directly, with echoes through their loops and their logs.
 //!
 //! Waits are averaged over time and not over answers, since a stall yields few answers. Nothing here sets a timer, and
 //! echoes are paid for by other traffic, so an idle cluster sends almost none.
 
-use super::SPAN;
-use crate::wire::MAX_REPLICAS;
+use super::{ECHO_KINDS, span_of};
+use crate::wire::{MAX_REPLICAS, Through};
 use crate::{Distance, MILLISECOND, Micros, SECOND, Shard, Time};
 
 const SAMPLE_EVERY: Micros = 10 * MILLISECOND;
 /// A round of echoes follows this much traffic, in bytes. Each packet counts for `PACKET` more than its length.
 const TRAFFIC_OF_A_ROUND: usize = 128 * PACKET;
 const PACKET: usize = 512;
+/// An echo that has no answer is repeated only this often, so one long stall yields few accusations.
+const REPEAT_AFTER: Micros = 250 * MILLISECOND;
 /// No wait counts for more, so that replicas which are all very slow are equal.
 const LONGEST: Micros = 400 * MILLISECOND;
 /// Differences below this are those of batch intervals and syncs.
 const MARGIN: Micros = 3 * MILLISECOND;
 /// A replica that seems to be behind is sent an echo in every span, however little traffic there is, until it has been silent for this long.
 const FOLLOW_UP: Micros = 3 * SECOND;
+/// A replica's usual lag is an average over about this time.
+const USUAL_OVER: Micros = SECOND;
 /// The limits of [`Witnesses::hedge_delay`].
 const SOONEST_HEDGE: Micros = 4 * MILLISECOND;
 const LATEST_HEDGE: Micros = 100 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Witnesses {
-    shards: Vec<(Shard, Witness)>,
+    /// Each shard has one for each kind of echo.
+    shards: Vec<(Shard, [Witness; 2])>,
     sample_at: Time,
 }
 
@@ -31,11 +36,13 @@ pub struct Witnesses {
 pub struct Echo {
     pub shard: Shard,
     pub replica_index: usize,
+    pub through: Through,
     /// How far its last span's lag was beyond what another replica's allows, if this node can tell.
     pub excess: Option<u32>,
 }
 
 struct Witness {
+    through: Through,
     replicas: Vec<Waits>,
     traffic: usize,
     samples: u64,
@@ -65,22 +72,20 @@ impl Witnesses {
     /// Counts a packet that bears on this shard. `distances` are those of its replicas, with `None` for this node.
     pub fn count_packet(&mut self, shard: Shard, length: usize, distances: impl Iterator<Item = Option<Distance>>) {
         match self.of(shard) {
-            Some(witness) => witness.traffic = witness.traffic.saturating_add(PACKET + length),
+            Some(both) => both.iter_mut().for_each(|it| it.traffic = it.traffic.saturating_add(PACKET + length)),
             None => {
-                let replicas = distances.map(|distance| Waits { distance, ..Waits::default() }).collect();
-                let witness =
-                    Witness { replicas, traffic: 0, samples: 0, span_ends: Time::MIN, hedge_delay: SOONEST_HEDGE };
-                self.shards.push((shard, witness));
+                let replicas = Vec::from_iter(distances.map(|distance| Waits { distance, ..Waits::default() }));
+                self.shards.push((shard, ECHO_KINDS.map(|through| Witness::new(through, replicas.clone()))));
             }
         }
     }
 
     /// Makes a round of echoes due, so that this node goes on hearing from a shard although it has no work for it.
     pub fn keep_in_touch(&mut self, shard: Shard) {
-        self.of(shard).into_iter().for_each(|witness| witness.traffic = TRAFFIC_OF_A_ROUND);
+        self.of(shard).into_iter().flatten().for_each(|witness| witness.traffic = TRAFFIC_OF_A_ROUND);
     }
 
-    fn of(&mut self, shard: Shard) -> Option<&mut Witness> {
+    fn of(&mut self, shard: Shard) -> Option<&mut [Witness; 2]> {
         self.shards.iter_mut().find(|it| it.0 == shard).map(|it| &mut it.1)
     }
 
@@ -88,8 +93,8 @@ impl Witnesses {
         self.shards.iter().map(|it| it.0)
     }
 
-    pub fn handle_echoed(&mut self, now: Time, shard: Shard, replica_index: usize, sent_at: Time) {
-        let Some(waits) = self.of(shard).map(|witness| &mut witness.replicas[replica_index]) else { return };
+    pub fn handle_echoed(&mut self, now: Time, (shard, index): (Shard, usize), through: Through, sent_at: Time) {
+        let Some(waits) = self.of(shard).map(|both| &mut both[through as usize].replicas[index]) else { return };
         // An echo from before this process began to measure would count all the time since.
         if (waits.first_sent_at..=waits.sent_at).contains(&sent_at) {
             (waits.last, waits.answered_at, waits.awaited_since) = (now.since(sent_at), now, None);
@@ -102,20 +107,10 @@ impl Witnesses {
             return;
         }
         self.sample_at = now + SAMPLE_EVERY;
-        for &mut (shard, ref mut witness) in &mut self.shards {
-            witness.sample(now);
-            if witness.traffic < TRAFFIC_OF_A_ROUND {
-                continue;
-            }
-            witness.traffic = 0;
-            for (replica_index, waits) in witness.replicas.iter_mut().enumerate() {
-                if waits.distance.is_some() && (waits.awaited_since.is_none() || now >= waits.sent_at + SPAN) {
-                    if std::mem::replace(&mut waits.sent_at, now) == Time::MIN {
-                        waits.first_sent_at = now;
-                    }
-                    waits.awaited_since.get_or_insert(now);
-                    send(Echo { shard, replica_index, excess: waits.excess.take() });
-                }
+        for (shard, both) in &mut self.shards {
+            for witness in both {
+                witness.sample(now);
+                witness.send_round_if_due(now, *shard, &mut send);
             }
         }
     }
@@ -123,11 +118,32 @@ impl Witnesses {
     /// How long a read or a check waits for the rest of its majority, once one has answered, before it asks the other
     /// replicas. That is half as long again as a majority takes as a rule, so distance and load cause no hedges.
     pub fn hedge_delay(&self, shard: Shard) -> Micros {
-        self.shards.iter().find(|it| it.0 == shard).map_or(SOONEST_HEDGE, |it| it.1.hedge_delay)
+        self.shards.iter().find(|it| it.0 == shard).map_or(SOONEST_HEDGE, |it| it.1[Through::Log as usize].hedge_delay)
     }
 }
 
 impl Witness {
+    fn new(through: Through, replicas: Vec<Waits>) -> Witness {
+        Witness { through, replicas, traffic: 0, samples: 0, span_ends: Time::MIN, hedge_delay: SOONEST_HEDGE }
+    }
+
+    fn send_round_if_due(&mut self, now: Time, shard: Shard, send: &mut impl FnMut(Echo)) {
+        if self.traffic < TRAFFIC_OF_A_ROUND {
+            return;
+        }
+        self.traffic = 0;
+        for (replica_index, waits) in self.replicas.iter_mut().enumerate() {
+            let is_due = waits.awaited_since.is_none() || now >= waits.sent_at + REPEAT_AFTER;
+            if waits.distance.is_some() && is_due {
+                if std::mem::replace(&mut waits.sent_at, now) == Time::MIN {
+                    waits.first_sent_at = now;
+                }
+                waits.awaited_since.get_or_insert(now);
+                send(Echo { shard, replica_index, through: self.through, excess: waits.excess.take() });
+            }
+        }
+    }
+
     fn sample(&mut self, now: Time) {
         for waits in &mut self.replicas {
             let wait = waits.awaited_since.map_or(0, |since| now.since(since)).max(waits.last).min(LONGEST);
@@ -140,7 +156,7 @@ impl Witness {
     }
 
     fn end_span(&mut self, now: Time) {
-        let count = self.replicas.len();
+        let (count, span) = (self.replicas.len(), span_of(self.through));
         let excesses: [_; MAX_REPLICAS] = std::array::from_fn(|index| (index < count).then(|| self.excess(index))?);
         let mut lags = [Micros::MAX; MAX_REPLICAS];
         for ((waits, excess), lag) in self.replicas.iter_mut().zip(excesses).zip(&mut lags) {
@@ -148,11 +164,12 @@ impl Witness {
                 self.traffic = TRAFFIC_OF_A_ROUND;
             }
             *lag = waits.sum / self.samples;
-            *waits = Waits { excess, usual: (3 * waits.usual + *lag) / 4, sum: 0, least: None, ..*waits };
+            let usual = ((USUAL_OVER - span) * waits.usual + span * *lag) / USUAL_OVER;
+            *waits = Waits { excess, usual, sum: 0, least: None, ..*waits };
         }
         lags.sort_unstable();
         self.hedge_delay = (lags[count / 2] * 3 / 2).clamp(SOONEST_HEDGE, LATEST_HEDGE);
-        (self.samples, self.span_ends) = (0, now + SPAN);
+        (self.samples, self.span_ends) = (0, now + span);
     }
 
     /// A node stalls with the replica on its own machine, and so says nothing of that. Of two replicas at different
@@ -185,15 +202,16 @@ mod tests {
     /// echoes after these two numbers of milliseconds in turn.
     fn testimony(replicas: [(Option<Distance>, [Micros; 2]); 3]) -> ([Option<bool>; 3], Micros) {
         let (mut witnesses, mut said) = (Witnesses::default(), [None; 3]);
-        let (mut under_way, mut echoes) = (Vec::<(Time, usize, Time)>::new(), [0; 3]);
+        let (mut under_way, mut echoes) = (Vec::<(Time, usize, Through, Time)>::new(), [[0; 2]; 3]);
         for now in (1..4000).map(|milliseconds| Time(milliseconds * MILLISECOND)) {
             witnesses.count_packet(SHARD, TRAFFIC_OF_A_ROUND, replicas.iter().map(|it| it.0));
-            for (_, index, sent_at) in under_way.extract_if(.., |&mut (due, ..)| due <= now) {
-                witnesses.handle_echoed(now, SHARD, index, sent_at);
+            for (_, index, through, sent_at) in under_way.extract_if(.., |&mut (due, ..)| due <= now) {
+                witnesses.handle_echoed(now, (SHARD, index), through, sent_at);
             }
-            witnesses.advance(now, |Echo { replica_index: index, excess, .. }| {
-                echoes[index] += 1;
-                under_way.push((now + replicas[index].1[echoes[index] % 2] * MILLISECOND, index, now));
+            witnesses.advance(now, |Echo { replica_index: index, through, excess, .. }| {
+                let count = &mut echoes[index][through as usize];
+                *count += 1;
+                under_way.push((now + replicas[index].1[*count % 2] * MILLISECOND, index, through, now));
                 said[index] = excess.map(|excess| excess > 0).or(said[index]).filter(|_| now.0 > 2 * SECOND);
             });
         }

@@ -1,7 +1,7 @@
 //! Sends and answers the echoes by which nodes measure [lag](crate::lag), and gives a gateway's weight.
 
 use super::Node;
-use crate::wire::{Header, Message};
+use crate::wire::{Header, Message, Through};
 use crate::{Distance, NodeId, Time};
 
 impl Node {
@@ -24,22 +24,26 @@ impl Node {
         let (now, layout, outbox) = (self.env.now, &self.env.config.layout, &mut self.env.outbox);
         self.env.witnesses.advance(now, |echo| {
             if !layout.is_retired(echo.shard) {
-                outbox.send(layout.replicas(echo.shard)[echo.replica_index], &Message::Echo(now, echo.excess));
+                let message = Message::Echo(echo.through, now, echo.excess);
+                outbox.send(layout.replicas(echo.shard)[echo.replica_index], &message);
             }
         });
     }
 
-    pub(super) fn handle_echo(&mut self, from: NodeId, sent_at: Time, excess: Option<u32>) {
+    pub(super) fn handle_echo(&mut self, from: NodeId, through: Through, sent_at: Time, excess: Option<u32>) {
         if self.storage_node.is_some() {
             // Like its own work, a replica's own long messages would go wherever its groups went.
             let excess = excess.filter(|_| !self.env.outbox.is_filling_link_to(from));
-            excess.into_iter().for_each(|excess| self.env.verdict.hear(self.env.now, excess.into()));
-            self.env.outbox.send_durably(from, &Message::Echoed(sent_at));
+            excess.into_iter().for_each(|excess| self.env.verdict.hear(self.env.now, through, excess.into()));
+            match through {
+                Through::Loop => self.env.outbox.send(from, &Message::Echoed(through, sent_at)),
+                Through::Log => self.env.outbox.send_durably(from, &Message::Echoed(through, sent_at)),
+            }
         }
     }
 
-    /// The share of requests that a balancer should give this gateway or front, from 1 to 100. It falls while most of the
-    /// replicas on its machine lag, since it then probably does too.
+    /// The share of requests that a balancer should give this gateway or front, from 1 to 100. It falls while half or more of
+    /// the replicas on its machine lag, since it then probably does too.
     pub fn weight(&self) -> u8 {
         self.caller.peers.weight(&self.env)
     }

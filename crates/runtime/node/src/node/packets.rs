@@ -155,10 +155,10 @@ impl Node {
                 self.handle_message(node, header, Message::ToReplica(correlation_id, key, reopen))
             }
             (Message::Cost(key, cost), ..) => caller.handle_cost(env, node, key, cost),
-            (Message::Echo(sent_at, excess), ..) => self.handle_echo(node, sent_at, excess),
-            (Message::Echoed(sent_at), ..) => {
+            (Message::Echo(through, sent_at, excess), ..) => self.handle_echo(node, through, sent_at, excess),
+            (Message::Echoed(through, sent_at), ..) => {
                 let place = env.shard_and_index(node);
-                place.into_iter().for_each(|(shard, index)| env.witnesses.handle_echoed(env.now, shard, index, sent_at))
+                place.into_iter().for_each(|place| env.witnesses.handle_echoed(env.now, place, through, sent_at))
             }
             (Message::Pong, ..) => caller.peers.end_relays_to(node),
             (Message::RelayedGrant(index, credits), Some(from), _) => {

@@ -38,6 +38,7 @@ impl StorageNode {
             if incarnation != self.lifecycle.identity.incarnations[replica_index] || incarnation == Incarnation::NONE {
                 return false;
             }
+            self.lifecycle.cadences[replica_index].hear(env.now);
             // A node sends packets to itself too.
             if replica_index != self.lifecycle.replica_index || planted(Bug::CallStartNotedLate) {
                 // Its facts must not age while no majority that it is part of can acknowledge or show them.

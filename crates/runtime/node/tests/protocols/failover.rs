@@ -104,6 +104,115 @@ fn a_silent_leader_is_replaced_within_a_second_and_a_quarter_even_if_the_next_in
     assert!(cluster.status(last).leader);
 }
 
+/// Lets exactly so much time pass, where `Cluster::wait` would go on to the next timer.
+fn pass(cluster: &mut Cluster, milliseconds: Micros) {
+    for _ in 0..milliseconds / 10 {
+        cluster.now += 10 * MILLISECOND;
+        UNITS.into_iter().chain([GATE]).for_each(|node| cluster.flush(node));
+        cluster.drain();
+    }
+}
+
+/// A settled cluster whose first shard of units has been sent an increment every 10 ms for five seconds.
+fn busy() -> Cluster {
+    let mut cluster = settled();
+    keep_busy(&mut cluster);
+    cluster
+}
+
+fn keep_busy(cluster: &mut Cluster) {
+    for _ in 0..500 {
+        assert_eq!(cluster.ask(&format!("increment w {}", cluster.now)), "Done");
+        pass(cluster, 10);
+    }
+}
+
+#[test]
+fn leaders_that_stall_every_few_seconds_are_replaced_only_once() {
+    let mut cluster = busy();
+    let before = term(&cluster, UNITS[0]);
+    for _ in 0..4 {
+        cluster.cut_off.insert(cluster.leader(UNITS));
+        pass(&mut cluster, 500);
+        cluster.cut_off.clear();
+        keep_busy(&mut cluster);
+    }
+    assert_eq!(UNITS.map(|node| term(&cluster, node).0), [before.0 + 1; 3]);
+}
+
+#[test]
+fn a_busy_leader_that_is_cut_off_is_replaced_and_found_within_half_a_second() {
+    let [leader, followers @ ..] = UNITS;
+    for behind in [&[][..], &followers[..1], &followers[1..]] {
+        let mut cluster = busy();
+        cluster.disconnect(&[leader], behind);
+        assert_eq!(cluster.ask("increment u more"), "Done");
+        cluster.cut_off.insert(leader);
+        let (began, before) = (cluster.now, term(&cluster, leader));
+        let mut counts = Vec::new();
+        while cluster.now < began + 500 * MILLISECOND {
+            counts.push(cluster.send("count u"));
+            pass(&mut cluster, 20);
+        }
+        assert!(counts.into_iter().all(|id| cluster.answer_so_far(id).is_some_and(|it| it == "Units([2])")));
+        assert_eq!(followers.map(|node| term(&cluster, node).0), [before.0 + 1; 2]);
+    }
+}
+
+#[test]
+fn a_busy_leader_stays_through_a_short_silence_and_through_a_pause_that_its_followers_share() {
+    for (pause, silence) in [(0, 240), (600, 100)] {
+        let (mut cluster, leader) = (busy(), UNITS[0]);
+        let before = term(&cluster, leader);
+        cluster.cut_off.insert(leader);
+        cluster.now += pause * MILLISECOND;
+        pass(&mut cluster, silence);
+        cluster.cut_off.clear();
+        cluster.wait(SECOND);
+        assert_eq!(UNITS.map(|node| term(&cluster, node)), [before; 3]);
+    }
+}
+
+#[test]
+fn a_request_that_reaches_a_new_leader_before_its_first_commit_is_soon_sent_again() {
+    let mut cluster = settled();
+    UNITS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());
+    cluster.input(UNITS[0], Input::Drain);
+    let mut waiting = Vec::new();
+    for _ in 0..100 {
+        waiting.push((cluster.send("count u"), cluster.now));
+        cluster.drain();
+        cluster.now += 3 * MILLISECOND;
+        for node in UNITS {
+            (0..cluster.hung_logs[&node].len()).for_each(|_| _ = cluster.sync_one(node));
+        }
+        UNITS.into_iter().chain([GATE]).for_each(|node| cluster.flush(node));
+        waiting.retain(|&(id, _)| cluster.answer_so_far(id).is_none());
+        assert!(waiting.iter().all(|&(_, sent_at)| cluster.now < sent_at + 60 * MILLISECOND));
+    }
+    assert_eq!(leaders(&cluster, &UNITS), [UNITS[1]]);
+}
+
+#[test]
+fn a_late_word_to_wait_from_a_deposed_leader_holds_up_no_request() {
+    let (mut cluster, [leader, successor, follower]) = (settled(), FLOWS);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    cluster.disconnect(&[leader], &[GATE]);
+    cluster.disconnect(&[GATE], &[successor, follower]);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(110 * MILLISECOND);
+    cluster.stuck = None;
+    cluster.input(leader, Input::Drain);
+    cluster.wait(110 * MILLISECOND);
+    assert_eq!(leaders(&cluster, &FLOWS), [successor]);
+    cluster.deliver_lost(GATE, follower);
+    cluster.drain();
+    cluster.deliver_lost(leader, GATE);
+    cluster.cut_links.clear();
+    cluster.wait(500 * MILLISECOND);
+    assert!(cluster.answer_so_far(buy).is_some());
+}
+
 /// A follower first gives the leader 30 ms to answer a probe. Among five, three followers then stand together.
 #[test]
 fn an_election_does_not_wait_for_another_timeout_because_the_next_in_rank_is_behind() {
@@ -183,7 +292,6 @@ fn a_stall_of_a_disk_that_all_replicas_share_moves_no_leader() {
 
 /// Bug 2390.
 #[test]
-#[should_panic(expected = "the lead has moved")]
 fn a_shared_stall_moves_no_leader_wherever_it_falls_between_heartbeats() {
     (0..50).for_each(|step| check_that_a_shared_stall_moves_no_leader(step * 10 * MILLISECOND));
 }

@@ -125,7 +125,7 @@ impl Cell {
 fn a_slow_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_without_trouble() {
     for trouble in [Stalls(70), SlowLink(10)] {
         let mut cell = Cell::new();
-        assert_eq!(cell.after(1, [Well, trouble, Well]), [1; 3], "{trouble:?}");
+        assert_eq!(cell.after(1, [Well, trouble, Well])[1], 0, "{trouble:?}");
         assert_eq!(cell.after(2, [Well, trouble, Well])[1], 0, "{trouble:?}");
         assert_eq!(cell.lagging(), [false, true, false]);
         assert_eq!(cell.of_gateways("refused") + cell.of_gateways("unknown"), 0);
@@ -133,6 +133,14 @@ fn a_slow_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_wit
         assert_eq!(cell.after(24, [Well; 3])[1], 0, "{trouble:?}");
         assert_eq!(cell.after(6, [Well; 3]), [1; 3], "{trouble:?}");
     }
+}
+
+#[test]
+fn one_stall_of_a_second_spares_no_replica() {
+    let mut cell = Cell::new();
+    cell.after(1, [Well, Stalls(100), Well]);
+    assert_eq!(cell.after(4, [Well; 3]), [1; 3]);
+    assert_eq!((cell.lagging(), cell.weights()), ([false; 3], [100; 3]));
 }
 
 #[test]
