@@ -47,6 +47,7 @@ Its usual rules then demand that every read which begins after the testimony sho
 
 No promise was broken in 1,200 seeds of Quillmart with every pass on, or in 1,400 more with splits, cells, backups, one tier, fronts or expiry. The first 1,200 had 6,930 joint reads that answered both steps, 134 that needed a round, and 3,342 that their faults and cold keys declined.
 A planted leader that ignores the digest is caught at seed 9. One that trusts new facts has a scripted test.
+A search for `ReadShowsUnsynced` was stopped before it had found anything, so that is now planted in joint reads too. It has not been searched for since.
 
 ## What it gained
 These are single runs of 15 s on 8 cores, with 600,000 carts, on a virtual machine whose host was short of CPU at times. No history broke a promise.
@@ -58,7 +59,19 @@ These are single runs of 15 s on 8 cores, with 600,000 carts, on a virtual machi
 | With joint reads, while the host took 8 s | 180,000 | miss | 55, 62, 57, 107 | 33.2, 8.0 |
 | With joint reads | 190,000 | miss, in five slow seconds | 55, 61, 56, 100 | 34.9, 8.1 |
 
-**A stock read's p99 is now below an add's, where it was above.** The tier's CPU seems to fall by under 1 µs, but these runs vary by more than that, so no gain is claimed. Nor is a higher rate: the misses were the gateways'.
+These next runs are of `c6c74955`, with the pass on and off in turn, at 170,000/s on 8 cores of a busy shared host. Each lasted 7 s after 2, with 250,000 carts. A sixth was cut short.
+
+| `joint-reads` | Verdict | A stock read's median, p99, ms | An add's | µs a request: all, and the second tier |
+| --- | --- | --- | --- | --- |
+| On | pass | 5.2, 13.8 | 7.6, 14.5 | 38.2, 9.7 |
+| Off | miss | 8.6, 25.0 | 7.5, 25.2 | 37.5, 9.6 |
+| On | miss | 7.1, 22.0 | 11.0, 22.8 | 38.4, 9.4 |
+| Off | miss | 9.3, 58.4 | 8.3, 63.5 | 37.9, 9.7 |
+| On | pass | 5.1, 11.8 | 7.5, 13.8 | 36.7, 9.5 |
+
+**A stock read's median falls from 1.13 times an add's to 0.67 times.** Its p99 falls by less, and these runs' p99s are mostly the host's. **No CPU is saved that these runs can show,** and no higher rate is claimed. How often real reads are declined was not measured.
+
+At 40,000/s on 5 cores, nodes of the tier were in turn killed, paused, given an old disk and cut off. Of 1,269,428 attempts none broke a promise. Stock reads' p99 over that run was 897 ms.
 
 ## What it costs
 - A flow that turns away after its first read, as for an item with no price, waits for three hops and not two, and for 100 ms if the leader has just fallen silent.
@@ -66,6 +79,7 @@ These are single runs of 15 s on 8 cores, with 600,000 carts, on a virtual machi
 - It does nothing for workflows, five replicas, or reads of two different keys.
 
 ## Wrong guesses
+- **That three messages in place of seven would save about 0.5 µs a request.** Four of the seven were rows, which cost little.
 - **That a refusal could be an ordinary outcome.** A gateway takes any outcome to show that the shard has a majority, and sends writes that it could have refused. So a refusal is `NotLeader`. This was found by reading, and has a test.
 - **That the long copies in a profile were moves of prefetch groups,** which take 2 to 4 KiB. They were plain copies of packets and log batches, which `rep movsb` makes slowly on this CPU.
 
