@@ -45,3 +45,10 @@ Neither can be known, so each is now said wherever it may have happened. A repli
 
 Both are warnings, and `status` passes. 0.5.0 kept nothing that tells its own data from what it had upgraded: the label's format was replaced, and the owner is computed alike.
 So to fail would fail every healthy upgrade from 0.5.0 until a rebuild. A folder that an earlier build of 0.6.0 has already upgraded has no note, and gets neither warning, unless it came from format 23 or earlier.
+
+### A second reading
+This reader wrote none of it. **Both are true limits.** The bytes are the same in one, and there is no trace in the other, so no system could tell when either has happened.
+
+- **The tags are said loudly enough.** `status`, `old-tags` and `up` name each state, and a failure would offer no cure. But `--despite-old-tags` also ends this warning, and the clusters that need that option are those known to have old tags.
+- **The rollback could be louder.** The warning is only on the standard error of a `status` that is healthy and has no `--ready`. It is in no exit code, JSON, metric or node's log, so a script never sees it.
+  The changelog already asks every cluster on machines for `--no-old-data`, and `up` gives the word itself. So to fail, as for older data, would stop nobody who follows the upgrade's steps. It takes `lacks_the_word_on_rollbacks` in the verdict, in place of `may_lack_a_rollback`.

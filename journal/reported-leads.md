@@ -11,6 +11,17 @@ Each follows the manual of 0.5.0, and stops at its setup. Neither change is need
 
 They ran unchanged on 65d851eb, through a wrapper that adds those two options to `becalm cluster`. The project's two tests of names check what is written, and make no connection over IPv6.
 
+### A second reading
+This reader wrote none of it. Both new options are justified, and the run through a wrapper shows the three bugs fixed on that commit. **But the project's tests do not keep two of the three verdicts.**
+
+| Script | Its verdict | The project's test |
+| --- | --- | --- |
+| `balancer_dials_ipv6_…` | An add through HAProxy, to names of both families, gets 200 | **Not kept.** It finds `init-addr 127.0.0.1` for `localhost`. It gives no name two addresses, and sends nothing |
+| `clients_cannot_reach_…` | An add over IPv6 gets 200 | **Not kept.** It compares a string with `[::]:8080`, and starts nothing |
+| `stalled_log_…` | An add gets 200 beside nine stalled replicas | Kept for a gateway, on real processes. No replica's log is stalled |
+
+The three scripts, with their two options, belong in `verify/bugs`.
+
 ## The leads
 | Lead | Outcome |
 | --- | --- |

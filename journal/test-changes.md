@@ -1667,7 +1667,7 @@ This reader wrote none of these changes, read the diff of every test from `0c70b
 The test of a slow leader's followers now asks for four times the resends, as that reading proposed.
 
 ## Fitting the whole check into half an hour
-These were made by the checker, who wrote none of the product. No run's limits, timing, workload or seed has changed, and nothing new is excused. Nobody else has read them yet.
+These were made by the checker, who wrote none of the product. No run's limits, timing, workload or seed has changed, and nothing new is excused.
 
 | Change | Why it is as strict |
 | --- | --- |
@@ -1678,15 +1678,17 @@ These were made by the checker, who wrote none of the product. No run's limits, 
 | `verify/upgrade/run` gives the first release's lenient provider only to that release | Later ones now also meet `rate_limit`, which is stricter |
 | Six new runs: `last-release-up`, `last-release-file`, `last-release-backup`, `two-tiers-reconciled`, `two-tiers-restores` and `two-tiers-power-cuts` | They come last, so no seed moves. No run had restored an earlier release's backup with calls in flight, or recovered, restored or cut the power of the default layout |
 
+**A second reader: all six are as strict.** Each violation is planted in a new process, and one finding beyond the honest count is the old condition. `last-release-backup` seeds no violation, but it is new.
+
 ## With the reconciliation of waits
 | Test | Change | Why |
 | --- | --- | --- |
 | `a_cluster_keeps_them_through_an_edit_an_erasure_and_a_restore`, `seats_that_are_restored_by_the_manual_…` (**changed after it failed**), and `_pairs.py` and `_recounts.py` of `verify/bugs` | `resume` also gets `--waive waits:STATE` | It now needs that. The waiver gives each the procedure that it had, and no assertion changed |
 | `check.py` of the fixtures | It also requires the warning of old rollbacks for formats 24 and 25, and none for the others | Stricter. It still forbids `status` to fail for those two |
 
-## Joint reads
-These have yet to be read by somebody who did not write them.
+**A second reader: both are as strict.** A waiver of `waits:` only lets `resume` go on as it did, and excuses no other reconciliation. The restore of `trials` needs one too, and lacks it.
 
+## Joint reads
 | Test | Change | Why |
 | --- | --- | --- |
 | `sim-tests/tests/latency.rs`, through `run_one_by_one` | It does not time a joint read that waited for a round, as it does not time a merge that had to read its key | The plan counts three hops, which need a key that has not just changed. A declined read is still timed |
@@ -1694,12 +1696,17 @@ These have yet to be read by somebody who did not write them.
 | `quillmart` in `sim-tests/tests/examples.rs` | Its seeds must take three more paths | |
 | `Bug::JointReadTrustsNewFacts` is left out of `every_bug_planted_…` | It is new | `protocols/joint_reads.rs` plants it |
 
+**A second reader:** the timing is as strict, since every main line must still be counted. The three paths are stricter, and the planted bug is new.
+The oracle is as strict for a read with one testimony. **It is weaker for one that needed a round,** whose two steps [may now overlap](testers-last-reading.md#findings).
+
 ## Row 10 of the scorecard
 Its agents now run in sessions of their own, as its nodes always did. In the generator's, Linux gave them a small part of a node's share of their machine's cores.
-Its rate, traffic and limits are the same. [That alone](unnoticed-splits.md#what-each-gained) shortened the first pause, and did not lessen the refusals. No second reader has judged it yet.
+Its rate, traffic and limits are the same. [That alone](unnoticed-splits.md#what-each-gained) shortened the first pause, and did not lessen the refusals.
+
+**A second reader: it is as strict.** Agents on real machines share no session with a generator, and they still run on their machines' cores.
 
 ## With quicker verdicts on lag
-These await a second reader. See [the decision](avoiding-sooner.md).
+See [the decision](avoiding-sooner.md).
 
 | Test | Change |
 | --- | --- |
@@ -1707,3 +1714,18 @@ These await a second reader. See [the decision](avoiding-sooner.md).
 | `a_shared_stall_moves_no_leader_wherever_…` | It must now pass |
 | The unit tests of `lag/` | They name the kind of echo. Their figures are the same |
 | The load generator | It draws a gateway by its share of its cell's weight, as HAProxy does. It drew against the heaviest, which gave a weight of 1 beside two of 100 twice its share. **That makes the scorecard's rows 1, 2 and 4 easier** |
+
+**A second reader:** the shared stall is stricter, and the unit tests assert the same. The first test is stricter about speed, and **weaker about patience:** nothing now asserts that a brief spell of 70% stalls, or of a slow link, moves no group. It should assert that after 0.3 s.
+**The generator's change is not as strict,** as it says. It is nearer to a balancer's weights, and changes no limit, but figures from before and after it do not compare.
+
+## The last reading
+This reader wrote none of the changes from `65d851eb` to `38417aaf`, and ran none of them. The verdicts on those that were listed are under the five headings from *Fitting the whole check* on. These were not listed.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `Bug::ReadShowsUnsynced` is also planted in joint reads | Slightly weaker | A catch no longer shows that an ordinary read's sync is watched. Each should be a bug of its own |
+| `Bug::ForwarderResends` also lifts a follower's bound, and keeps its copies | Slightly weaker | It is a larger bug, and so easier to catch. `slow_shards.rs` asserts the bound itself |
+| `the_oldest_of_a_short_queue_…` makes its long queue by the handler's backlog | As strict | It is new. Its first queue had become short by the last call. No case now has a long queue at the server itself |
+| Quillmart's plan has 3 hops for `item` | As strict | The timing checks the same count |
+| `HeirStore::uncount` has left the two test stores | As strict | The builder makes the same calls. The real host's way through `copy_tails` is in neither |
+| `verify/check`, `audit/run`, `examples/run` and `upgrade/run` have `--build-only` | As strict | A failed build is met again by its run |
