@@ -2,6 +2,75 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The runs that this design had never had
+**`verify/check 96000`** ran in part on 65d851eb, by a checker who wrote none of the product. Of 43 runs, **41 held, `cells` was timed, and one was spoilt by its rig and held once that was mended.** No working cluster gave a wrong answer, in 2,885,796 attempts, and every seeded violation that had a place was found.
+Two ran at a time, on four cores of their own, but the disk was shared with builds and benchmarks. **That is not the last commit:** joint reads, queued rows, and changes to splits and to slow leaders came afterwards.
+
+They were the 31 that `94000` and `95000` had both left out, [six new ones](test-changes.md#fitting-the-whole-check-into-half-an-hour), and six that had last been broken or timed on a starved host: `clocks-leaders`, `stuck-payments`, `recuts-separate`, `two-tiers-recuts`, `recuts-stuck` and `pads`.
+
+| Run | Finding | Cause |
+| --- | --- | --- |
+| `cells`: timed | `status` said once that all twelve disks were slow | They were. The audit's own syncs had stalled for 0.65 s, under 5 s before. It was not run again |
+| `two-tiers-power-cuts`: **broken** | After the first cut no replica could sync, so none started. 64 requests were never answered, and three charges were never confirmed | The rig. The volume stayed shut down when it was mounted again, as it does if another mount namespace has a copy of the mount. [That had happened before](#epochs-and-the-send-thread). With a mount namespace for each run, the same seed held |
+
+`recuts-separate` took 463 s, against 279 s on 371974bd, and about 23 s for each change of size. It needs nearly two cores and shared four, but the cause was not traced. Together the runs took 7% longer than they did then.
+`last-release-backup` restored a backup of beb76120 that had 13 calls in flight, twice.
+
+```
+recovery-groups          seed 96027  137 s  held    attempts: 49546
+recovery-five            seed 96028  170 s  held    attempts: 59241
+stale-checkouts          seed 96029  142 s  held    attempts: 67974
+drills                   seed 96088  220 s  held
+aftermath                seed 96033  108 s  held    attempts: 35576
+reordered-merge          seed 96091   75 s  held    attempts: 26273
+cells                    seed 96083  191 s  TIMED   attempts: 92689
+backup-payments          seed 96058  161 s  held    attempts: 132264
+lifetimes                seed 96078  220 s  held
+tiers-reconciled         seed 96066   98 s  held    attempts: 53669
+backup-payments-groups   seed 96059  157 s  held    attempts: 139494
+tiers-reconciled-groups  seed 96067   85 s  held    attempts: 43294
+two-tiers-reconciled     seed 96100   90 s  held    attempts: 47700
+two-tiers-restores       seed 96101  191 s  held
+two-tiers-power-cuts     seed 96102  390 s  BROKEN  attempts: 142405
+last-release-backup      seed 96099  239 s  held
+doubts                   seed 96069  164 s  held    attempts: 76466
+two-tiers-power-cuts     seed 96102  135 s  held    attempts: 62029
+copied-anchors           seed 96072   61 s  held    attempts: 24329
+bare-mounts              seed 96036   37 s  held    attempts: 10736
+just-filled              seed 96071   66 s  held    attempts: 29777
+new-provider             seed 96034   92 s  held    attempts: 47878
+last-release-up          seed 96097   95 s  held    attempts: 40802
+pads-recuts              seed 96081  176 s  held    attempts: 51786
+last-release-file        seed 96098   97 s  held    attempts: 42078
+old-release-up           seed 96061  101 s  held    attempts: 44053
+old-release-file         seed 96062  107 s  held    attempts: 42579
+silent-leaders           seed 96056  159 s  held    attempts: 73501
+sick-disks               seed 96015  183 s  held    attempts: 91508
+idle-disks               seed 96016   88 s  held    attempts: 56332
+busy-carts               seed 96060   72 s  held    attempts: 26243
+courtesy-fronts          seed 96011  191 s  held    attempts: 97580
+overload                 seed 96020  213 s  held    attempts: 126905
+hostile                  seed 96019  167 s  held    attempts: 74228
+throng                   seed 96037   68 s  held    attempts: 19173
+strangers                seed 96038   56 s  held    attempts: 19622
+strangers-tls            seed 96039   65 s  held    attempts: 18546
+admin-tls                seed 96073   35 s  held    attempts: 5706
+two-tiers-recuts         seed 96094  389 s  held    attempts: 202873
+recuts-separate          seed 96076  463 s  held    attempts: 230211
+stuck-payments           seed 96004  374 s  held    attempts: 199280
+clocks-leaders           seed 96000  360 s  held    attempts: 185373
+recuts-stuck             seed 96077  136 s  held    attempts: 59677
+pads                     seed 96080  163 s  held    attempts: 36400
+```
+
+**Not run:** the other 60, among them `rush`, which has yet to hold on this design. Of the 275 scripts of earlier bugs only six were, with the changelog's steps for scripts, and none showed.
+The check's load is about 600 requests a second, which is too light for what only busy nodes do, such as epochs.
+
+[The list of promises](../verify/promises.md) lacked P530 and P531. It had an old rate in P200, and did not say that the README no longer claims P201 and P202.
+
+**Making the whole check fit.** The guess was that builds had starved `95000`. But once the runtime is built, a program takes only about 6 s. The seeded violations cost more: about 100 s of CPU in a run of 68,000 attempts, whose cluster and clients took 150. They now take 31 s.
+A cache keeps 1 GiB of binaries and the check needs 2, so building all first takes three caches.
+
 ## The independent check, with epochs and live reads
 **`verify/check 94000`** ran in part on 86caeb14e, by a checker who wrote none of it. Of 21 runs, **20 held, `rush` is broken, and none had a wrong answer,** in 1,325,290 attempts. Every seeded violation that had a place was found.
 Each ran once, with the seed that it has in the whole check. They shared 32 cores with builds and simulations, at loads of 33 to 113. The other 76 were not begun.
