@@ -10,10 +10,10 @@ The computer was shared, and its host stole 1 to 8% of the time. Each figure is 
 | 5 | The new leader came after 0.99 s. Requests queue for at most 0.9 s, so some were refused, and their clients paused for a second | Nothing but Raft's timeout noticed a cut |
 | 4, 3 | A stuttering machine was spared after 2.3 to 2.8 s, and one of two after 7 s. The rule allows 1.25 | An echo waited for a sync, and had to take 2.25 times as long as a healthy one. A stutter adds about 10 ms, which was only just enough |
 | 2, links | The replicas were spared after 1.7 s, and the routing map changed 4.6 s later | `routes --follow` asked for weights only after its look at the cluster, which waited for the slow machine |
-| 2, links | At the handover, checkouts had a p99 of 1,016 ms | By reasoning, and then by a test: the old leader's `Waiting` came after the request had gone to the new one, and parked it for its lease of a second |
+| 2, links | At the handover, checkouts had a p99 of 1,016 ms | By reasoning alone: the old leader's `Waiting` came after the request had gone to the new one, and parked it for its lease of a second |
 | Any handover | Requests lost 100 ms | A leader is named before its first commit, and says `NotLeader` until then |
 | 2, loops | Only the second tier's replica was spared, so the gateways kept their weight | A Cart replica works in short bursts, and gets its core at once: its echoes took 3.0 ms, against 2.2. One of two is not "most" |
-| 1 | The p99 was at its limit | By reasoning: the generator gave a gateway of weight 1 a hundredth of *all* requests. HAProxy gives it half as many |
+| 1 | The p99 was at its limit | The generator gave a gateway of weight 1 a hundredth of *all* requests. HAProxy gives it half as many |
 
 ## The rules
 None decides an answer.
@@ -51,8 +51,20 @@ These have rules 1 to 4, with the old generator and the old follower of the map.
 
 - Row 1 missed, since the computer's own disk stalled for 0.8 s. In other seconds its p99 was 14 to 22 ms, against 11 when healthy.
 - **Row 4 says little at this size.** Its machines have one core, which is 97% busy with no fault. A machine was spared after 0.8 to 2.3 s. The replica that then had two groups could not keep up, 2,159 requests were refused, and it was itself spared for 0.6 s.
-- In the healthy seconds of rows 1 and 2, none of 1,197 spans accused a replica. No healthy run moved a leader for its lag.
+- In the healthy seconds of rows 1 and 2, none of 1,197 spans accused a replica. None of those runs moved a leader for its lag before its fault.
 - **Row 7 was played for the first time, and collapsed:** the median was 1 to 4 s to the end. Each Cart replica used a whole core, where it uses 0.4 at five eighths of that rate when warm. The machines were full, so 0.8 C is beyond their cold capacity.
+
+Four later runs add the new follower of the map, and the last two the new generator. In the three whose maps were read, the gateway lost its weight within 0.75 s.
+
+| Row | Generator | p99s | Healthy | |
+| --- | --- | --- | --- | --- |
+| 2, links | Old | 13, 63, 64, 71 | 5, 8, 9, 48 | Miss. Checkouts took 254 ms at the handover, and not 1,016 |
+| 1 | Old | 8, 14, 15, 62 | 5, 7, 8, 46 | Miss |
+| 2, links | New | **7, 11, 11, 55** | 6, 9, 10, 48 | **Pass** |
+| 1 | New | 32, 49, 1,974, 2,081 | 9, 14, 16, 68 | Miss, with 1,290 refused while one replica led two groups |
+
+**In that last run two replicas were spared before the fault.** The whole test suite had just begun on the computer's other cores. The first had echoes of 7 to 9 ms for 0.4 s, against 2, which the old rule would have ignored.
+Its group went to the second, which then fell 35 ms behind. So a quick verdict can make a passing trouble worse where no peer has time for another group.
 
 ## Options
 We replayed the recorded spans under other thresholds.
@@ -69,6 +81,8 @@ We replayed the recorded spans under other thresholds.
 - **That slow links alone delayed the follower of the map.** The rig's route to the slow machine has no source address, so no *new* connection reaches that machine. The rig is unchanged, since it is only harsher.
 
 ## What is left
+- The test of rule 3 also passes without the rule, so that has no guard. Those of rules 1, 2 and 4 fail without theirs.
+- A quick verdict does not ask whether a peer has time for the groups.
 - No detector was deleted, and one was added. Lag compares, so it cannot replace the late syncs, and it takes too long to replace `lagged_at`.
 - A gateway has no evidence of its own, so one that is starved beside prompt replicas keeps at least half of its weight.
 - Own work is measured in CPU time. On a machine with no core to spare, a busy leader waits for longer than that explains, and may be spared. That is probably why [`rush`](runs.md) swapped its leaders. It was not run again.

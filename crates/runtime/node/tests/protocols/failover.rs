@@ -179,16 +179,16 @@ fn a_request_that_reaches_a_new_leader_before_its_first_commit_is_soon_sent_agai
     UNITS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());
     cluster.input(UNITS[0], Input::Drain);
     let mut waiting = Vec::new();
-    for _ in 0..100 {
+    for step in 0..150 {
         waiting.push((cluster.send("count u"), cluster.now));
         cluster.drain();
-        cluster.now += 3 * MILLISECOND;
-        for node in UNITS {
+        cluster.now += 2 * MILLISECOND;
+        for node in UNITS.into_iter().filter(|_| step % 3 == 0) {
             (0..cluster.hung_logs[&node].len()).for_each(|_| _ = cluster.sync_one(node));
         }
         UNITS.into_iter().chain([GATE]).for_each(|node| cluster.flush(node));
         waiting.retain(|&(id, _)| cluster.answer_so_far(id).is_none());
-        assert!(waiting.iter().all(|&(_, sent_at)| cluster.now < sent_at + 60 * MILLISECOND));
+        assert!(waiting.iter().all(|&(_, sent_at)| cluster.now < sent_at + 90 * MILLISECOND));
     }
     assert_eq!(leaders(&cluster, &UNITS), [UNITS[1]]);
 }
@@ -196,16 +196,22 @@ fn a_request_that_reaches_a_new_leader_before_its_first_commit_is_soon_sent_agai
 #[test]
 fn a_late_word_to_wait_from_a_deposed_leader_holds_up_no_request() {
     let (mut cluster, [leader, successor, follower]) = (settled(), FLOWS);
+    // The gateway sends a write only to a shard that it has just heard from.
+    assert_ne!(cluster.ask("buy other 1"), "503");
+    assert_eq!(cluster.ask("increment u more"), "Done");
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     cluster.disconnect(&[leader], &[GATE]);
     cluster.disconnect(&[GATE], &[successor, follower]);
     let buy = cluster.send("buy k 1");
     cluster.wait(110 * MILLISECOND);
+    assert_eq!(cluster.figure(leader, "calls_in_flight"), 1);
     cluster.stuck = None;
     cluster.input(leader, Input::Drain);
     cluster.wait(110 * MILLISECOND);
     assert_eq!(leaders(&cluster, &FLOWS), [successor]);
-    cluster.deliver_lost(GATE, follower);
+    // The reply to the first copy names the successor. A later copy would have the follower relay the request.
+    let first = cluster.lost.iter().find(|it| (it.0, it.1) == (GATE, follower)).unwrap().2.clone();
+    cluster.input(follower, Input::Packet { from: GATE, bytes: &first });
     cluster.drain();
     cluster.deliver_lost(leader, GATE);
     cluster.cut_links.clear();
