@@ -1704,6 +1704,7 @@ Its agents now run in sessions of their own, as its nodes always did. In the gen
 Its rate, traffic and limits are the same. [That alone](unnoticed-splits.md#what-each-gained) shortened the first pause, and did not lessen the refusals.
 
 **A second reader: it is as strict.** Agents on real machines share no session with a generator, and they still run on their machines' cores.
+**A third agrees.** `setsid` does not fork there, so the rig still stops the agent itself.
 
 ## With quicker verdicts on lag
 See [the decision](avoiding-sooner.md).
@@ -1717,6 +1718,7 @@ See [the decision](avoiding-sooner.md).
 
 **A second reader:** the shared stall is stricter, and the unit tests assert the same. The first test is stricter about speed, and **weaker about patience:** nothing now asserts that a brief spell of 70% stalls, or of a slow link, moves no group. It should assert that after 0.3 s.
 **The generator's change is not as strict,** as it says. It is nearer to a balancer's weights, and changes no limit, but figures from before and after it do not compare.
+**A third agrees with all four,** and [adds this](#a-reading-of-splits-and-silence).
 
 ## The last reading
 This reader wrote none of the changes from `65d851eb` to `38417aaf`, and ran none of them. The verdicts on those that were listed are under the five headings from *Fitting the whole check* on. These were not listed.
@@ -1729,3 +1731,16 @@ This reader wrote none of the changes from `65d851eb` to `38417aaf`, and ran non
 | Quillmart's plan has 3 hops for `item` | As strict | The timing checks the same count |
 | `HeirStore::uncount` has left the two test stores | As strict | The builder makes the same calls. The real host's way through `copy_tails` is in neither |
 | `verify/check`, `audit/run`, `examples/run` and `upgrade/run` have `--build-only` | As strict | A failed build is met again by its run |
+
+## A reading of splits and silence
+This reader wrote none of `d056f4f8..38417aaf`, and ran none of it. [Its findings](testers-splits-and-silence.md) are apart. The scorecard's limits, rates and faults are unchanged in that range.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `a_slow_replica_gives_up_its_group_…` | **Weaker about patience** | A total stall sends few echoes, so `one_stall_of_a_second_…` does not stand for the old line. What that forbade [has since happened with no fault](avoiding-sooner.md#results) |
+| The generator's weights | **Easier, and fair, but not HAProxy's rule** | They now follow step 4 of `balancer.md`. HAProxy has `leastconn`: it gives a request to any idle server, whatever its weight, and otherwise divides those *in flight* by weight. Near the peak a slow gateway of weight 1 should thus get under the generator's 0.5%, and at a low rate more. The change takes that gateway's requests from the p99 to beyond it, so a pass of row 1, 2 or 4 is partly the generator's, and should say so |
+| `HeirStore::uncount` has left `sim/src/world/disk.rs` and `protocols/recutting.rs` | As strict | The builder makes the same calls |
+| `image/fixture.rs` copies through a visitor that changes nothing | As strict | It now has the lanes too |
+| `a_routing_map_that_is_kept_current_…` | Stricter | It only adds a step. That step would also pass if every weight fell to 0 |
+| `format.txt` | As strict | The echoes changed within wire format 29, which no release has |
+| Later, `a_request_that_reaches_a_new_leader_…` has slower syncs, and allows 90 ms and not 60 | As strict | It is new, and its limit is still under the 100 ms that it is to rule out |
