@@ -62,6 +62,22 @@ These are single runs. The host's speed varied by 15% between them, and it backs
 With crowding, four cart heirs synced 200 times a second each, and took 90% of a core for twice the traffic that had cost them 88%.
 After the carts' merge, the cluster served 119,000, 144,000 and 149,000 in its first three seconds without preloading, and 107,000, 187,000 and 191,000 with it.
 
+## The row on a quiet machine
+**It still misses: 695,659 attempts were refused, against 705,770 before.** This is one run with `--rate 479520 --carts 2000000`, of all the changes above, before joint reads and queued rows were merged.
+
+| | Before | Now |
+| --- | --- | --- |
+| Refused while growing | 304,000 at the first switch, and up to 18,300 a second afterwards | None. The slowest seconds had 200 to 860 ms |
+| Grown, and shrunk | At 62 s, and at 142 | At 34 s, and at 87 |
+| The two splits, ms | 1,572 and 1,102 | 96+413+73 and 129+285+76+268 |
+| The two merges, ms | 292 and 257, with no traffic left | 131+414+86+168 and 113+659+92, under load |
+
+So all of the refusals now come from the merges. They began at 43 s, when the second tier's leaders stepped down, as they do for its vote. Then 5,000 to 18,000 were refused a second until 55 s, and fewer until 75 s.
+Another 570,000 were refused in seconds 78 and 79, about when the carts switched. That run was not traced.
+On the busy host, the second tier's one heir had been short of its share of a core while the carts were copied. **So to merge that tier first may be the wrong order,** which was not compared on a quiet machine.
+
+A last run of the merged tree, on machines of two cores at 60,000 a second, had a clean history and refused 1,123 attempts. Its cores were over 90% busy from the start, the generator's too, so its times say little.
+
 ## Wrong guesses
 - **That cold heirs, or the next recut's copy, caused the lasting refusals.** They went on for 30 s after the reads had fallen to their usual rate, while the agent took a tenth of a core.
 - **That it was enough to stretch the interval.** The first try multiplied it by the crowding, and changed nothing: the heirs seemed quiet, so they multiplied zero.
