@@ -52,3 +52,15 @@ This reader wrote none of it. **Both are true limits.** The bytes are the same i
 - **The tags are said loudly enough.** `status`, `old-tags` and `up` name each state, and a failure would offer no cure. But `--despite-old-tags` also ends this warning, and the clusters that need that option are those known to have old tags.
 - **The rollback could be louder.** The warning is only on the standard error of a `status` that is healthy and has no `--ready`. It is in no exit code, JSON, metric or node's log, so a script never sees it.
   The changelog already asks every cluster on machines for `--no-old-data`, and `up` gives the word itself. So to fail, as for older data, would stop nobody who follows the upgrade's steps. It takes `lacks_the_word_on_rollbacks` in the verdict, in place of `may_lack_a_rollback`.
+
+### The decision
+**`status` goes on passing for a healthy upgrade from 0.5.0,** since monitors that follow that release's manual must keep working. The warnings are louder in other ways.
+
+| Where | What it says |
+| --- | --- |
+| `status --json` | Both, in `warnings`. Like the text, that is filled only for a cluster that is otherwise healthy, and not with `--ready` |
+| `start`, as it first opens a folder of format 25 or earlier | The rollback, unless the build has `--no-old-data`; and the tags. It asks the node that it has started, whose guards show nothing until its peers are up. If that does not answer, it says the first |
+| `up`, before it first opens such a folder without the option | The rollback, and that it gives the word itself. It names the tags at every start, as before |
+| `upgrade`, until some build has had the option | Both |
+
+A node that a service manager or an agent starts passes through neither `start` nor `up`, so there only `status` and `upgrade` warn.

@@ -20,7 +20,7 @@ This reader wrote none of it. Both new options are justified, and the run throug
 | `clients_cannot_reach_…` | An add over IPv6 gets 200 | **Not kept.** It compares a string with `[::]:8080`, and starts nothing |
 | `stalled_log_…` | An add gets 200 beside nine stalled replicas | Kept for a gateway, on real processes. No replica's log is stalled |
 
-The three scripts, with their two options, belong in `verify/bugs`.
+The three scripts, with their two options, belong in `verify/bugs`. [Tests of the project's own](testers-last-reading.md#what-was-fixed) now keep all three verdicts.
 
 ## The leads
 | Lead | Outcome |

@@ -1744,3 +1744,11 @@ This reader wrote none of `d056f4f8..38417aaf`, and ran none of it. [Its finding
 | `a_routing_map_that_is_kept_current_…` | Stricter | It only adds a step. That step would also pass if every weight fell to 0 |
 | `format.txt` | As strict | The echoes changed within wire format 29, which no release has |
 | Later, `a_request_that_reaches_a_new_leader_…` has slower syncs, and allows 90 ms and not 60 | As strict | It is new, and its limit is still under the 100 ms that it is to rule out |
+
+## With the fixes after the last reading
+See [those](testers-last-reading.md#what-was-fixed). No limit, seed or timing has changed.
+
+| Test | Change |
+| --- | --- |
+| `a_cluster_keeps_a_webhook_…` | It has one more trial, which is paid for after the backup. It reconciles `paid` before `resume`, and requires that this wait then ends |
+| `fixtures/check.py` | Its last `status` has `--json`, and must give the same warning there. For formats 24 and 25, so must `upgrade` |

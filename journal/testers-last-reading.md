@@ -15,6 +15,18 @@ This reader wrote none of the code, and attacked `65d851eb..38417aaf` on paper. 
 | 7 | `caller/sending.rs:283` | Giving up a joint read takes from the budget for repeats. If its follower stops while the leader answers others, all beyond the first 256 wait until the follower is found absent, or for 900 ms. They keep the leader's credits meanwhile. Any late one also marks its follower as lagging, though the leader may be the slow one | Count `Exchange::Joint` as going round. Measure that in an overload first | Of the path, and not of its cost |
 | 8 | `operate/src/reconcile/in_flight.rs`, `awaited_keys` | `reconcile waits` silently leaves out a workflow whose version the binaries lack, and the keys of a read beyond those that a summary keeps. It prints a key of over 1,000 bytes as cut hex, for which `set` would raise another key's flag, with a warning | Fail in those three cases | Yes, and they are rare |
 
+## What was fixed
+| | The fix | Its test |
+| --- | --- | --- |
+| 1 | The command refuses a file of flags if no shard is held. The node answers `NotHeld` for each flag whose own shard is not among those named as held, and a replica of that shard also checks the founding. Another node cannot, so a `resume` during the command may let a batch through | `a_flag_is_raised_only_while_its_own_shard_is_held`, `no_flag_is_raised_in_a_cluster_that_is_not_held_…` |
+| 2 | The test lists the waits, and raises the flag of a trial that was paid for after the backup. The numbered steps of a restore and of a recovery now name the waits. A search found no other `resume` that lacks them, and a drill needs none | `a_cluster_keeps_a_webhook_…` |
+| 4 | Real clusters on names with IPv6 addresses alone, and with both families, are asked directly and through HAProxy. Three replicas serve with full logs | `examples/ipv6.rs`, `replicas_serve_and_stop_while_nobody_reads_their_logs` |
+| 5 | `status` still passes. The warnings are [also in its JSON, and at the first start](old-data.md#the-decision) | `the_first_start_on_data_of_release_0_5_…`, and the fixtures of formats 24 and 25 |
+| 6 | Leftovers, and damaged data too, go for an `erase` alone only once the node is ready. For lack of room they go as before, since a full node cannot catch up | `leftovers_go_for_an_erase_only_once_the_node_has_caught_up` |
+| 8 | `reconcile waits` prints the keys that it has whole, and then fails, with the reason and the workflows. `reconcile list` says the same and passes | `each_workflow_whose_keys_are_not_all_known_…`, and the second test of row 1 |
+
+Findings 3 and 7 are open.
+
 ## What held
 **Joint reads**
 

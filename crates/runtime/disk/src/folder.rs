@@ -25,6 +25,12 @@ const FIRST_WITH_SUCCESSORS: u32 = 24;
 /// The first format that lists the versions which have served, and notes that it has upgraded earlier data.
 const FIRST_WITH_A_LIST: u32 = 26;
 
+/// Whether a data folder was last used by a release that kept no list of the versions which have served.
+pub fn may_hide_a_rollback(path: &Path) -> bool {
+    let found = fs::read(path.join("identity")).and_then(|bytes| Label::decode(&bytes));
+    matches!(found, Ok(identity::Found::Label(label)) if label.format() < FIRST_WITH_A_LIST)
+}
+
 pub struct Folder {
     path: PathBuf,
     label: Mutex<Label>,

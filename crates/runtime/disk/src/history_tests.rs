@@ -20,7 +20,7 @@ pub struct Machine(TempDir, Options);
 
 /// A node that is running, and writes everything in one incarnation.
 pub struct Running {
-    disk: Disk,
+    pub disk: Disk,
     reports: Receiver<Report>,
     last: Position,
     anchor: Option<Anchor>,
@@ -36,6 +36,11 @@ impl Machine {
         options.identity.node = node.into();
         options.storage.prepare().unwrap();
         Machine(folder, options)
+    }
+
+    /// The same machine, with a program that has an `erase`.
+    pub fn erasing(self) -> Machine {
+        Machine(self.0, Options { erased_within: Some(std::time::Duration::from_secs(86_400)), ..self.1 })
     }
 
     pub fn path(&self, path: &str) -> PathBuf {

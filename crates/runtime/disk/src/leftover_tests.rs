@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use super::history_tests::{Machine, Running, copy};
 use super::leftovers::Leftovers;
@@ -152,6 +154,29 @@ fn leftovers_of_the_datas_own_history_go_once_the_peers_vouch_for_its_founding()
         assert!(do_any_stay(&machine, Some(7), 8), "a forced recovery may have forgotten what they have");
         assert!(!do_any_stay(&machine, Some(8), 7), "file {file} at {offset}");
     }
+}
+
+#[test]
+fn leftovers_go_for_an_erase_only_once_the_node_has_caught_up() {
+    let machine = Machine::new("a").erasing();
+    machine.run(|node| _ = node.commit(1, 2000).checkpoint().commit(24, 2000));
+    flip(&machine.logs()[1], 50);
+    machine.run(|Running { disk, .. }| {
+        // The disk's own thread notes this before each look at whether to delete them.
+        let await_a_look = || {
+            disk.shared.metrics.leftovers.store(2, Relaxed);
+            while disk.shared.metrics.leftovers.load(Relaxed) == 2 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        };
+        disk.label_leftovers(Some(7)).unwrap();
+        disk.allow_deletion_of_leftovers(Some(7));
+        for has_caught_up in [false, true] {
+            disk.allow_deletion_to_erase(|| has_caught_up);
+            (0..4).for_each(|_| await_a_look());
+            assert_eq!(machine.path("data/leftovers").exists(), !has_caught_up);
+        }
+    });
 }
 
 #[test]

@@ -95,6 +95,7 @@ pub use cluster_identity::ClusterIdentity;
 use errors::{damage, is_damage, is_full};
 use fetch::Fetcher;
 use folder::Folder;
+pub use folder::may_hide_a_rollback;
 use identity::Identity;
 use image::Share;
 use leftovers::Leftovers;
@@ -197,6 +198,8 @@ struct DiskState {
     dispensable: Mutex<Option<Incarnation>>,
     /// What it last said in [`Disk::allow_deletion_of_leftovers`].
     dispensable_leftovers: Mutex<Option<u64>>,
+    /// What it last said in [`Disk::allow_deletion_to_erase`].
+    deletes_to_erase: AtomicBool,
     /// The way to tell a purge where the log was cut for it.
     cut: Mutex<Option<Sender<Position>>>,
     /// The first position that the log's files could have when some were last released.
@@ -282,6 +285,7 @@ impl Disk {
             is_low,
             dispensable,
             dispensable_leftovers: Mutex::default(),
+            deletes_to_erase: AtomicBool::default(),
             cut,
             first_in_log: AtomicU64::default(),
             ages: Mutex::default(),
@@ -362,6 +366,12 @@ impl Disk {
     /// Says which founding's leftovers may be deleted to make room. This holds until the next call.
     pub fn allow_deletion_of_leftovers(&self, founding: Option<u64>) {
         *self.shared.dispensable_leftovers.lock().expect("no holder panics") = founding;
+    }
+
+    /// Says whether the node has caught up, if it can have erased keys. Only then does what it allows go although there is room.
+    /// Until then, that may have one of only two copies of a write.
+    pub fn allow_deletion_to_erase(&self, has_caught_up: impl FnOnce() -> bool) {
+        self.shared.deletes_to_erase.store(self.shared.options.erased_within.is_some() && has_caught_up(), Relaxed);
     }
 
     /// Acts on an event from one of the disk's threads, and translates it into an input for the node.

@@ -66,12 +66,12 @@ impl DiskState {
 
     /// Deletes data that was set aside, and leftovers, if the node allows it, and there is no room above the margin for as much again.
     /// Waiting until space is low would be too late: a node whose disk is full may not hear from its peers. A node that can
-    /// have erased keys needs no such reason, since no purge reaches that data.
+    /// have erased keys needs no such reason once it has caught up, since no purge reaches that data.
     fn make_room(&self, is_low: bool) {
         let incarnation = *self.dispensable.lock().expect("no holder panics");
         let founding = *self.dispensable_leftovers.lock().expect("no holder panics");
         let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
-        let lacks_room = |bytes| is_low || self.options.erased_within.is_some() || margin > 0 && free < margin + bytes;
+        let lacks_room = |bytes| is_low || self.deletes_to_erase.load(Relaxed) || margin > 0 && free < margin + bytes;
         if let Some(Err(error)) = incarnation.map(|it| self.folder.aside.make_room(it, lacks_room)) {
             tracing::warn!(%error, "cannot delete the data that was set aside");
         }

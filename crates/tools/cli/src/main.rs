@@ -27,6 +27,7 @@ mod load;
 mod metrics;
 mod new;
 mod old_tags;
+mod old_warnings;
 mod optimise;
 mod origins;
 mod prepare;

@@ -2,7 +2,7 @@
 
 use crate::cluster::Existing;
 use anyhow::{Result, ensure};
-use becalm_cluster::{Cluster, Node};
+use becalm_cluster::{Cluster, Node, Storage};
 use becalm_operate::machine::Starter;
 use std::path::{PathBuf, absolute};
 
@@ -58,7 +58,12 @@ pub fn run(args: Args) -> Result<()> {
         dir: absolute(&args.dir)?,
         logs: args.logs.unwrap_or(args.dir.join("logs")),
     };
+    let has_old_data = |node: &&Node| becalm_disk::may_hide_a_rollback(&Storage::under(&starter.dir, &node.name).data);
+    let with_old_data = Vec::from_iter(nodes.iter().copied().filter(has_old_data));
     let started = starter.start(&nodes)?;
+    if let Some(node) = with_old_data.iter().find(|node| started.contains(&&*node.name)) {
+        crate::old_warnings::say_at_first_start(&cluster, node);
+    }
     for node in nodes {
         println!("{} {}", node.name, if started.contains(&&*node.name) { "started" } else { "was running" });
     }

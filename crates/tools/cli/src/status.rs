@@ -73,21 +73,6 @@ pub fn run(args: Args) -> Result<()> {
     report_on(&args, cluster)
 }
 
-/// Says what releases before 0.5.0 may have done, where the data cannot show it. Hardly any cluster is affected, so `status` passes.
-fn warn_of_old_data(running: &Running, served: &BTreeMap<u64, Loaded>, despite_old_tags: bool) {
-    let guards = running.guards();
-    if guards.lacks_the_word_on_rollbacks() {
-        eprintln!(
-            "warning: the data does not show whether release 0.4.0 or earlier rolled an edit back. If one did, and the build does \
-             not carry that edit, a repeat of its request can count twice. Carry any such edit, and say that none is missing by \
-             giving one node a build with `--no-old-data`"
-        );
-    }
-    if guards.has_old_data() && !despite_old_tags {
-        served.values().for_each(|it| becalm_launch::old_data::warn_of_ambiguous_tags(&it.program));
-    }
-}
-
 fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
     let program = args.cluster.program(args.program.as_deref())?;
     let seconds = |count: u32| Duration::from_secs(count.into());
@@ -137,8 +122,11 @@ fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
     // Only nodes that are well are asked for their program, so that none is waited for twice.
     if report.healthy && !args.ready {
         let running = Running::even_while_moving(&admin)?;
-        let served = running.served().into_iter().map(|it| Ok((it, running.load(it)?))).collect::<Result<_>>()?;
-        warn_of_old_data(&running, &served, args.despite_old_tags);
+        let served: BTreeMap<u64, Loaded> =
+            running.served().into_iter().map(|it| Ok((it, running.load(it)?))).collect::<Result<_>>()?;
+        let programs = served.values().map(|it| &it.program).filter(|_| !args.despite_old_tags);
+        report.warnings = crate::old_warnings::under(&running.guards(), programs);
+        crate::old_warnings::say(&report.warnings);
         let errors = crate::served_errors::problem(&running, &served).filter(|_| !args.despite_errors);
         let tags = (!args.despite_old_tags).then(|| crate::old_tags::problem(&args.cluster, &running, &served));
         let found = Vec::from_iter(errors.into_iter().chain(tags.transpose()?.flatten()));

@@ -121,6 +121,9 @@ fn start(
     };
     earlier.judgement.carries_every_rollback = build.consent.no_old_data;
     earlier.answer_for_old_data(&options.dir, &loaded);
+    if !build.consent.no_old_data {
+        crate::old_warnings::say_before_up(&options.dir);
+    }
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &earlier.to_emit(source), &options)
 }

@@ -33,6 +33,9 @@ pub fn run(Args { rollout, path, unknown, consent }: Args) -> Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let running = Running::ask(&admin, &cluster)?;
     let (guards, served) = (running.guards(), served_texts(&running)?);
+    if guards.lacks_the_word_on_rollbacks() {
+        crate::old_warnings::say(&crate::old_warnings::under(&guards, [&edited.program]));
+    }
     let edited = versions::numbered(edited, &Vec::from_iter(served.iter().map(String::as_str)), &guards.served());
     let new = version_of(&edited);
     let old = match Vec::from_iter(running.served().into_iter().filter(|&it| it != new))[..] {

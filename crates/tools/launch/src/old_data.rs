@@ -140,7 +140,7 @@ pub fn warn_of_ambiguous_tags(program: &Program) {
     warning_of_ambiguous_tags(program).inspect(|warning| eprintln!("warning: {warning}"));
 }
 
-fn warning_of_ambiguous_tags(program: &Program) -> Option<String> {
+pub fn warning_of_ambiguous_tags(program: &Program) -> Option<String> {
     let states = program.states.iter().filter(|it| program.may_have_ambiguous_old_tags(it));
     let names = Vec::from_iter(states.map(|it| format!("`{}`", it.name))).join(", ");
     (!names.is_empty()).then(|| {

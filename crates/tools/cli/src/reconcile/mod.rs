@@ -225,6 +225,10 @@ fn set(bulk: &Bulk) -> Result<()> {
     let lines = corrections::values(&loaded, &bulk.name, bulk.input(&admin))?;
     let state = loaded.program.states.iter().find(|it| it.name == bulk.name).expect("its values have been read");
     let (held, receipt) = (held_shards(&admin.ask_all()), Reconciliation::Counts(state.table));
+    ensure!(
+        !held.is_empty() || !waits::is_a_flag(state),
+        "nothing was changed, since no shard is held. Raise a flag by the program's own request"
+    );
     admin.look_for_old_cluster(&held)?;
     admin.checklists(&held, Some(ChecklistChange::Begin(receipt)))?;
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));

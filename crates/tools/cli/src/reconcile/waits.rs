@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use becalm_ir::{Lattice, Op, Program, State, StateKind, Type};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::key;
@@ -53,7 +53,8 @@ pub fn needed(state: &State, role: String) -> Needed {
     Needed { reconciliation, role, name: format!("waits:{name}"), advice, only_after: None, risk }
 }
 
-/// Prints each key at which workflows wait as CSV, with an empty cell for the operator's answer if it is a flag's.
+/// Prints each key at which workflows wait as CSV, with an empty cell for the operator's answer if it is a flag's. It then
+/// fails if there may be others.
 pub fn list(existing: &Existing, name: &str) -> Result<()> {
     let cluster = existing.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
@@ -62,10 +63,10 @@ pub fn list(existing: &Existing, name: &str) -> Result<()> {
     let state = program.states.iter().find(|it| it.name == name);
     let state =
         state.with_context(|| no_such("state", name, awaited_states(&program).into_iter().map(|it| &*it.name)))?;
-    let (keys, mut out) = (admin.awaited_keys(name)?, csv::Writer::from_writer(std::io::stdout().lock()));
+    let (awaited, mut out) = (admin.awaited(name)?, csv::Writer::from_writer(std::io::stdout().lock()));
     let answer = is_a_flag(state).then_some(name);
     out.write_record([&*program.roles[state.role].key_name, "waiting_workflows"].into_iter().chain(answer))?;
-    for (hex, workflows) in &keys {
+    for (hex, workflows) in &awaited.keys {
         let value = key::show(Some(&program), key::Of::State(name), hex);
         let json = value.to_string();
         // A text that a file would not give back as it is must be JSON.
@@ -74,15 +75,19 @@ pub fn list(existing: &Existing, name: &str) -> Result<()> {
         let cells = [sheet::inert(plain.unwrap_or(&json), &json), workflows.to_string()];
         out.write_record(cells.into_iter().chain(answer.map(|_| String::new())))?;
     }
-    eprintln!("Keys of `{name}` that workflows wait for: {}.", keys.len());
-    Ok(out.flush()?)
+    eprintln!("Keys of `{name}` that workflows wait for: {}.", awaited.keys.len());
+    out.flush()?;
+    let gaps = awaited.gaps();
+    ensure!(gaps.is_empty(), "the list is not whole.\n  {}", gaps.join("\n  "));
+    Ok(())
 }
 
 /// Says how many workflows wait for each state that is yet to be reconciled.
 pub fn count(admin: &Admin, omission: &str, out: &mut impl Write) -> Result<()> {
     let Some(state) = omission.strip_prefix("waits:") else { return Ok(()) };
-    let workflows: usize = admin.awaited_keys(state)?.values().sum();
-    Ok(writeln!(out, "Workflows that wait for `{state}`: {workflows}.")?)
+    let awaited = admin.awaited(state)?;
+    writeln!(out, "Workflows that wait for `{state}`: {}.", awaited.workflows)?;
+    Ok(awaited.gaps().iter().try_for_each(|gap| writeln!(out, "{gap}"))?)
 }
 
 /// A line for each key that the file says is raised. Nothing lowers a flag, so the others need none.

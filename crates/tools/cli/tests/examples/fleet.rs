@@ -26,7 +26,7 @@ const HTTP_PORT: u16 = 16_580;
 const TWO_ROLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/two_roles.calm");
 const QUILLMART: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/quillmart/quillmart.calm");
 
-static BIN: LazyLock<PathBuf> = LazyLock::new(|| build(PROGRAM, "operated"));
+pub static BIN: LazyLock<PathBuf> = LazyLock::new(|| build(PROGRAM, "operated"));
 static TWO_ROLES_BIN: LazyLock<PathBuf> = LazyLock::new(|| build(TWO_ROLES, "two_roles"));
 
 fn build(program: &str, folder: &str) -> PathBuf {

@@ -166,3 +166,22 @@ fn a_loan_that_came_back_after_the_backup_is_named_and_not_fined() {
     expect_a_fine(&client, "kept", &kept);
     assert_eq!(client.ok("GET /back/history"), json!(["RETURNED"]));
 }
+
+#[test]
+fn no_flag_is_raised_in_a_cluster_that_is_not_held_and_a_list_of_waits_that_lacks_a_key_fails() {
+    let desk = desk();
+    let cluster = Cluster::up(&desk.path("loans.calm"), &desk.path("dir"), &[]);
+    let client = Client(cluster.address);
+    let await_waits =
+        |count| wait_for(|| (desk.ok("workflows dir").matches("\tdata\t").count() == count).then_some(()));
+    lend(&client, "out", 3600);
+    await_waits(1);
+    fs::write(desk.path("waits.csv"), "loan,returned\nout,true\n").unwrap();
+    assert!(desk.fails("reconcile set dir returned waits.csv").contains("no shard is held"));
+
+    lend(&client, &"x".repeat(1100), 3600);
+    await_waits(2);
+    let said = desk.fails("reconcile waits dir returned");
+    assert!(said.starts_with("loan,waiting_workflows,returned\nout,1,\nKeys of"), "{said}");
+    assert!(said.contains("a key of over 1,000 bytes"), "{said}");
+}

@@ -37,6 +37,8 @@ mod http_rules;
 mod https;
 mod installing;
 mod intruders;
+#[cfg(target_os = "linux")]
+mod ipv6;
 mod key_sets;
 #[cfg(target_os = "linux")]
 mod late_fault;

@@ -141,6 +141,32 @@ fn a_node_serves_and_stops_while_nobody_reads_its_log() {
 }
 
 #[test]
+fn replicas_serve_and_stop_while_nobody_reads_their_logs() {
+    let fleet = crate::fleet::Fleet::running();
+    crate::fleet::MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
+    let replicas = crate::fleet::MACHINES.map(|machine| {
+        let (name, (stalled, reader)) = (format!("desk-{machine}"), stalled());
+        let storage = becalm_cluster::Storage::under(&fleet.path(&format!("m{machine}")), &name);
+        let mut node = Command::new(fleet.path("bin/desk"));
+        node.args(["--cluster", "cluster.toml", "--name", &name]).args(storage.options()).current_dir(&fleet.dir);
+        (Running(node.env("KEY", crate::fleet::MAIL_KEY).stderr(stalled).spawn().unwrap()), reader)
+    });
+    // Each replica logs its start, its election, and each link of the gateway that it gains or loses.
+    for round in 1..=2 {
+        fleet.ok("start . --node gateway-1 --bin bin --dir m1");
+        let client = fleet.client(1);
+        client.ok(&format!(r#"PUT /desks/desk-{round}/tickets {{"count": 1}}"#));
+        client.ok(&format!(r#"POST /desks/desk-{round}/notes {{"number": 1}}"#));
+        assert_eq!(client.ok(&format!(r#"POST /desks/desk-{round}/draws {{"id": 1}}"#)), true);
+        fleet.stop(1);
+    }
+    for (mut replica, _reader) in replicas {
+        assert!(replica.0.try_wait().unwrap().is_none());
+        replica.assert_ends_at("TERM");
+    }
+}
+
+#[test]
 fn run_refuses_a_long_body_before_it_comes_and_ends_at_a_signal_that_it_was_to_ignore() {
     for name in ["INT", "TERM"] {
         let mut shell = Command::new("sh");

@@ -140,7 +140,11 @@ fn a_cluster_keeps_a_webhook_a_cursor_and_live_reads_through_new_secrets_an_edit
     let cursor = client.ok("GET /accounts/eve/log")["next"].as_str().unwrap().to_owned();
     let rest = ids_from(&client, "eve", &cursor);
     assert_eq!(rest.len(), 10);
+    client.ok(r#"PUT /accounts/flo/trial {"length": 3600}"#);
+    let is_flo_awaited = |dir: &str| desk.ok(&format!("reconcile waits {dir} paid")).contains("\nflo,");
+    wait_for(|| is_flo_awaited("old").then_some(()));
     desk.ok("backup old --to place");
+    assert_eq!(client.send(&delivery(SECRET, now(), &event("evt_flo", "flo"))).0, 201);
 
     let paid = event("evt_1", "ada");
     let statuses = |client: &Client| [SECRET, "whsec_second"].map(|it| client.send(&delivery(it, now(), &paid)).0);
@@ -181,7 +185,13 @@ fn a_cluster_keeps_a_webhook_a_cursor_and_live_reads_through_new_secrets_an_edit
     assert_eq!(watcher.attempt("/accounts/eve/log", TOKEN).response.status(), 503, "a held shard may lack an erasure");
     desk.says("reconcile calls new");
     let listed = desk.ok("reconcile list new");
+    let waits = desk.ok("reconcile waits new paid");
+    let waits =
+        waits.split_once("Keys of").unwrap().0.replace("\nflo,1,\n", "\nflo,1,true\n").replace(",\n", ",false\n");
+    fs::write(desk.path("waits.csv"), waits).unwrap();
+    assert!(desk.ok("reconcile set new paid waits.csv").contains("\"flo\"\tset\t"));
     desk.ok(&format!("{} --waive erase:Account", listed.split_once("run: becalm ").unwrap().1.trim()));
+    wait_for(|| (!is_flo_awaited("new")).then_some(()));
     assert_eq!(statuses(&client), [401, 201]);
     assert_eq!((ids_from(&client, "ada", "").len(), ids_from(&client, "eve", &cursor)), (2, rest));
     assert_eq!(watcher.open("/accounts/cy/log", TOKEN).response.status(), 410);

@@ -80,16 +80,6 @@ impl Admin<'_> {
         silent.any(|((node, _), id)| node.keeps_data() && !served.contains(&id))
     }
 
-    /// The keys of a state that workflows are reading or waiting at, each as hex, with the number of those workflows.
-    pub fn awaited_keys(&self, state: &str) -> Result<BTreeMap<String, usize>> {
-        let mut keys = BTreeMap::new();
-        let reads = self.examined_workflows()?.into_iter().filter_map(|(_, it)| it.reading);
-        for (key, _) in reads.filter(|it| it.state == state).flat_map(|it| it.keys) {
-            *keys.entry(key).or_default() += 1;
-        }
-        Ok(keys)
-    }
-
     /// What is left of the quiet time since the last founding. The cluster knows nothing of the calls that were sent after its backup.
     /// Each replica gives the least time that has passed since its own, so the longest of a founding's replicas counts.
     pub(super) fn quiet_seconds_left(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! Reconciles a cluster after a forced recovery, and resumes its held shards.
 
+mod awaited;
 mod checklist;
 mod in_flight;
 mod leftovers;
@@ -13,6 +14,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+pub use awaited::Awaited;
 use becalm_cluster::Node;
 pub use becalm_node::{ChecklistChange, Correction, Finding, Increment, KeyPage, Reconciliation, ResolveRefusal};
 use becalm_node::{Corrections, ListedKeys, MAX_BODY, NodeId, Status, Version, WorkflowSummary};

@@ -44,6 +44,9 @@ pub struct Report {
     /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
     pub problems: Vec<Problem>,
+    /// What earlier releases may have done, where the data cannot show it. They do not make the cluster unhealthy, and are looked
+    /// for only once it is otherwise well.
+    pub warnings: Vec<String>,
     /// The machines whose clocks are far from the others'. They do not make the cluster unhealthy, because a shard
     /// tolerates one wrong clock.
     pub wrong_clocks: Vec<WrongClock>,
@@ -225,6 +228,7 @@ impl Report {
             obstacles,
             healthy: ready && problems.is_empty(),
             problems,
+            warnings: Vec::new(),
             kept_promises,
             overdue_copies,
             wrong_clocks: clocks::find(&nodes),

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::Env;
 use crate::node::Node;
-use crate::{Correction, Corrections, Facts, Finding, Op, Outcome, TableKind, Time};
+use crate::{Correction, Corrections, Facts, Finding, NodeId, Op, Outcome, TableKind, Time};
 
 /// The batches that are remembered. An older one is dropped even if it is not over, since its command has given up.
 const MOST_BATCHES: usize = 16;
@@ -18,8 +18,8 @@ struct Batch {
     items: Vec<Correction>,
     /// At first the one that asks the leaders, and then those that tell the keys' replicas what the leaders have committed.
     rpcs: Vec<RpcId>,
-    /// In a batch that raises flags, which no leader decides, the merge of each item.
-    merges: Vec<RpcId>,
+    /// In a batch that raises flags, which no leader decides, each merge with the index of its item.
+    merges: Vec<(RpcId, usize)>,
     findings: Option<Vec<Finding>>,
 }
 
@@ -27,7 +27,7 @@ impl Batches {
     pub fn finish(&mut self, env: &mut Env, caller: &mut Caller, rpc: RpcId, outcome: Outcome) {
         let Some(batch) = self.0.iter_mut().find(|it| it.rpcs.contains(&rpc)) else { return };
         batch.rpcs.retain(|&it| it != rpc);
-        if let Some(index) = batch.merges.iter().position(|&it| it == rpc) {
+        if let Some(&(_, index)) = batch.merges.iter().find(|it| it.0 == rpc) {
             match (outcome, &mut batch.findings) {
                 (Outcome::Done, _) => {}
                 (Outcome::Expired | Outcome::MaybeMerged, Some(findings)) => findings[index] = Finding::Gone,
@@ -68,6 +68,14 @@ fn raising_a_flag(env: &Env, correction: &Correction) -> Option<Work> {
     is_a_flag.then(|| Work::of(env, 0, merge(), None))
 }
 
+/// Whether the shard of a flag's key is among those that the operator has found `held`. Only its own replicas can check that.
+fn is_at_a_held_shard(env: &Env, held: &[(NodeId, u64)], correction: &Correction) -> bool {
+    let Correction::Set { table, key, .. } = correction else { return false };
+    let replicas = env.replicas(env.shard_of(*table, key));
+    let founding = held.iter().find(|(node, _)| replicas.contains(node)).map(|it| it.1);
+    founding.is_some() && (founding == env.held || !replicas.contains(&env.config.node))
+}
+
 impl Node {
     /// Begins a batch of corrections, unless it has begun already. Returns false, and begins none, if one does not fit this
     /// node's program.
@@ -78,7 +86,9 @@ impl Node {
             let items = corrections.items.clone();
             let merges: Option<Vec<_>> = items.iter().map(|it| raising_a_flag(&self.env, it)).collect();
             let merges = merges.filter(|all| !all.is_empty());
-            let raises_flags = merges.is_some();
+            let are_held = merges
+                .is_some()
+                .then(|| Vec::from_iter(items.iter().map(|it| is_at_a_held_shard(&self.env, &corrections.held, it))));
             let Some(works) = merges.or_else(|| Some(vec![Work::reconcile(&self.env, corrections)?])) else {
                 return false;
             };
@@ -89,10 +99,15 @@ impl Node {
                     .flat_map(|oldest| oldest.rpcs)
                     .for_each(|rpc| self.caller.cancel(&mut self.env, rpc));
             }
-            let rpcs =
-                Vec::from_iter(works.into_iter().map(|it| self.caller.begin(&mut self.env, Owner::Operator, it)));
-            let (merges, findings) =
-                if raises_flags { (rpcs.clone(), Some(vec![Finding::Done; items.len()])) } else { (Vec::new(), None) };
+            // Nothing lowers a flag, so none is raised in a shard that has forgotten nothing.
+            let allowed = works.into_iter().zip(0usize..).filter(|it| are_held.as_ref().is_none_or(|all| all[it.1]));
+            let begun = Vec::from_iter(
+                allowed.map(|(work, index)| (self.caller.begin(&mut self.env, Owner::Operator, work), index)),
+            );
+            let rpcs = Vec::from_iter(begun.iter().map(|it| it.0));
+            let finding = |is_held| if is_held { Finding::Done } else { Finding::NotHeld { units: 0 } };
+            let findings = are_held.map(|all| Vec::from_iter(all.into_iter().map(finding)));
+            let merges = if findings.is_some() { begun } else { Vec::new() };
             batches.push_back(Batch { id, items, rpcs, merges, findings });
         }
         true
