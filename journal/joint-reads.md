@@ -42,12 +42,13 @@ Only now does the new price reach the old leader, and then the read. It would gi
 | Two keys share a slot of the table of positions | That only costs a round |
 
 ## The simulator
-Judged as they are traced, both steps end at the gateway in the same moment, which proves nothing of their order. So a replica traces its testimony, and the oracle ends the first read and begins the second *there*.
+Judged as they are traced, both steps end at the gateway in the same moment, which proves nothing of their order. So a replica traces its testimony, and the oracle ends the first read and begins the second *there*, or at the leader's look if that needed a round.
+At first such a read's two steps overlapped, from the testimony to the look, so a leader that skipped its round would have passed. They now overlap only if the network has copied the read.
 Its usual rules then demand that every read which begins after the testimony shows those facts, and that the count was true at some instant after it.
 
 No promise was broken in 1,200 seeds of Quillmart with every pass on, or in 1,400 more with splits, cells, backups, one tier, fronts or expiry. The first 1,200 had 6,930 joint reads that answered both steps, 134 that needed a round, and 3,342 that their faults and cold keys declined.
 A planted leader that ignores the digest is caught at seed 9. One that trusts new facts has a scripted test.
-A search for `ReadShowsUnsynced` was stopped before it had found anything, so that is now planted in joint reads too. It has not been searched for since.
+So have one that shows unsynced facts, and a gateway that believes a leader which has been rolled back.
 
 ## What it gained
 These are single runs of 15 s on 8 cores, with 600,000 carts, on a virtual machine whose host was short of CPU at times. No history broke a promise.
@@ -72,6 +73,9 @@ These next runs are of `c6c74955`, with the pass on and off in turn, at 170,000/
 **A stock read's median falls from 1.13 times an add's to 0.67 times.** Its p99 falls by less, and these runs' p99s are mostly the host's. **No CPU is saved that these runs can show,** and no higher rate is claimed. How often real reads are declined was not measured.
 
 At 40,000/s on 5 cores, nodes of the tier were in turn killed, paused, given an old disk and cut off. Of 1,269,428 attempts none broke a promise. Stock reads' p99 over that run was 897 ms.
+
+**Giving a read up then took from the budget for repeats,** though it repeats nothing. In a scripted test, 256 of the 600 reads that a paused follower had were answered within 150 ms, and the rest kept the leader's credits. All 600 now are.
+The reads that follow queue as any do, and that follower gets no joint read for a second, so this cannot feed an overload. The real run was not traced, and has not been repeated.
 
 ## What it costs
 - A flow that turns away after its first read, as for an item with no price, waits for three hops and not two, and for 100 ms if the leader has just fallen silent.

@@ -41,6 +41,8 @@ bugs! {
     LeaderReadUnconfirmed,
     JointReadOfOneReplica,
     JointReadTrustsNewFacts,
+    JointReadShowsUnsynced,
+    JointReadIgnoresRollback,
     NewKeyOnRetry,
     InheritedCallIsNotInDoubt,
     RetryByOwnClock,

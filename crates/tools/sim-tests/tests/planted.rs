@@ -102,7 +102,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // Too few seeds show these, so the runtime's own tests script them.
             Bug::StaleSnapshotChunk | Bug::JoinedFactsNotSaved | Bug::CheckTrustsTheGreatestCount => continue,
             Bug::HandOverForgetsIncarnations | Bug::RowIgnoresHeader | Bug::RowHasNoLimit => continue,
-            Bug::JointReadTrustsNewFacts => continue,
+            Bug::JointReadTrustsNewFacts | Bug::JointReadShowsUnsynced | Bug::JointReadIgnoresRollback => continue,
             Bug::BudgetNotLogged | Bug::CallStartNotedLate | Bug::LowestAgeBelieved => continue,
             Bug::MergeSkipsAKey
             | Bug::MergeSplitsAKey

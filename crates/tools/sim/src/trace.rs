@@ -65,6 +65,10 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                 Trace::Testified { rpc } => {
                     return format!("    node {} testifies for joint read {rpc:x}", process.node);
                 }
+                Trace::Looked { rpc, needs_round } => {
+                    let when = if *needs_round { "after a round" } else { "at once" };
+                    return format!("    node {} answers joint read {rpc:x} {when}", process.node);
+                }
                 Trace::ReadJointly { run, rpc } => (run, format!("had that from joint read {rpc:x}")),
                 Trace::Cancelled { run, .. } => (run, "is cancelled".to_owned()),
                 Trace::FencedToExpire(_) => unreachable!("the history has only the traces of runs"),

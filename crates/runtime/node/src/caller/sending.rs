@@ -282,7 +282,8 @@ impl Caller {
         let may_go_round = sending.tries == 1 && !matches!(exchange, Exchange::Leader(it) if !it.is_with_a_follower());
         let goes_round = may_go_round && self.peers.has_an_absent_replica(env, target.0)
             || matches!(exchange, Exchange::Leader(it) if it.has_a_new_relay(&self.peers));
-        let has_budget = rpc.owner.is_some() && !goes_round;
+        // A joint read is given up, and not repeated. Its follower then gets no more of them for a while.
+        let has_budget = rpc.owner.is_some() && !goes_round && !matches!(exchange, Exchange::Joint(_));
         if let Some(sent_at) = sent_at.filter(|&sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
             let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
             let is_silent = !window.is_answering(env.now);

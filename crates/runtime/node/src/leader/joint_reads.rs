@@ -42,7 +42,7 @@ impl Context<'_> {
         let answer =
             Message::Outcome(correlation_id, JointRead::outcome(facts, &counters::leader_read(self, table, key)));
         let is_durable = self.disk.is_durable(self.env.now, &self.disk.keys.lattice(lattice, key));
-        match is_durable || planted(Bug::ReadShowsUnsynced) {
+        match is_durable || planted(Bug::JointReadShowsUnsynced) {
             true => self.env.outbox.send(to, &answer),
             false => self.env.outbox.send_durably(to, &answer),
         }

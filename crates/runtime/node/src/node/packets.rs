@@ -3,7 +3,7 @@
 use super::Node;
 use crate::caller::{Answer, Responder};
 use crate::prefetch::{GROUP, Group, in_groups};
-use crate::sim_hooks::covered;
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
     Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, RowAnswer, ToReplica, close_packet,
     open_packet,
@@ -116,7 +116,8 @@ impl Node {
             // No packet of this node's has reached that leader with the read, so it may not know that it has been rolled back.
             (Message::Outcome(correlation_id, _), Some(from), _)
                 if self.rollback_detector.last_seen(node).is_beyond(&header.progress)
-                    && caller.is_joint_read(correlation_id) =>
+                    && caller.is_joint_read(correlation_id)
+                    && !planted(Bug::JointReadIgnoresRollback) =>
             {
                 caller.handle_answer(env, from, correlation_id, Answer::NotLeader)
             }

@@ -49,7 +49,7 @@ impl StorageNode {
         env.trace(|| Trace::Testified { rpc: correlation_id.rpc });
         let passed = GroupMessage::JointRead { caller: reader, correlation_id, read, testimony };
         let passed = Message::from(PeerMessage::Group(read.group, passed));
-        match self.disk.is_durable(env.now, &key) || planted(Bug::ReadShowsUnsynced) {
+        match self.disk.is_durable(env.now, &key) || planted(Bug::JointReadShowsUnsynced) {
             true => env.outbox.send(leader, &passed),
             false => env.outbox.send_durably(leader, &passed),
         }
@@ -87,8 +87,8 @@ impl StorageNode {
             && self.members[usize::from(read.group)].is_confirmed_by(&self.lifecycle, follower, testimony.term);
         if !is_confirmed {
             covered("joint read waited for a round");
-            env.trace(|| Trace::Testified { rpc: correlation_id.rpc });
         }
+        env.trace(|| Trace::Looked { rpc: correlation_id.rpc, needs_round: !is_confirmed });
         self.lead(env, caller, read.group, |leader, parts| {
             leader.handle_joint_read(parts, (reader, correlation_id), read, facts, is_confirmed)
         });

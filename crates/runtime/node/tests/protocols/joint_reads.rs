@@ -129,18 +129,46 @@ fn facts_that_the_leader_got_after_its_follower_last_heard_from_it_make_a_joint_
 
 #[test]
 fn a_joint_read_shows_no_fact_before_both_of_its_replicas_have_synced_it() {
-    for slow in 0..2 {
+    let is_shown_early = |slow: usize| {
         let (mut cluster, replicas) = labelled();
         cluster.hung_logs.insert(replicas[slow], Default::default());
         cluster.cut_links.insert((GATE, replicas[2]));
         assert_eq!(at_once(&mut cluster, "label u b"), None);
         let read = cluster.send("both u u");
         cluster.drain();
-        assert_eq!(cluster.answer_so_far(read), None);
+        let early = cluster.answer_so_far(read);
         while cluster.sync_one(replicas[slow]) {}
         cluster.drain();
-        assert_eq!(cluster.answer_so_far(read).as_deref(), Some("open ab, Units([1])"));
-    }
+        assert_eq!(early.clone().or(cluster.answer_so_far(read)).as_deref(), Some("open ab, Units([1])"));
+        early.is_some()
+    };
+    assert_eq!([0, 1].map(is_shown_early), [false; 2]);
+    #[cfg(feature = "sim")]
+    assert_eq!(
+        sim_hooks::with_planted(sim_hooks::Bug::JointReadShowsUnsynced, || [0, 1].map(is_shown_early)),
+        [true; 2]
+    );
+}
+
+/// The same history is run twice, and the leader of the run without the increment is put into the other, with its memory. Its
+/// follower has heard of nothing later, and the gateway's packet goes only to that follower.
+#[test]
+fn a_gateway_declines_the_joint_read_of_a_leader_that_has_lost_what_it_acknowledged() {
+    let read_after_a_rollback = || {
+        let ((mut earlier, _), (mut cluster, [leader, local, _])) = (labelled(), labelled());
+        cluster.cut_off.insert(local);
+        assert_eq!(at_once(&mut cluster, "increment u b").as_deref(), Some("Done"));
+        cluster.swap(leader, earlier.swap(leader, None));
+        cluster.put_data(leader, earlier.data(leader));
+        cluster.cut_off.clear();
+        (cluster.ask("both u u"), counts(&cluster))
+    };
+    assert_eq!(read_after_a_rollback(), ("open a, Units([2])".into(), [1, 1]));
+    #[cfg(feature = "sim")]
+    assert_eq!(
+        sim_hooks::with_planted(sim_hooks::Bug::JointReadIgnoresRollback, read_after_a_rollback),
+        ("open a, Units([1])".into(), [1, 0])
+    );
 }
 
 #[test]
@@ -173,6 +201,24 @@ fn only_the_first_joint_read_waits_for_a_follower_that_cannot_reach_its_leader()
     assert_eq!(cluster.ask("both u u"), "open a, Units([1])");
     assert_eq!(at_once(&mut cluster, "both u u").as_deref(), Some("open a, Units([1])"));
     assert_eq!(counts(&cluster), [2, 1]);
+}
+
+/// They are more than the budget for repeats, and the leader is not silent.
+#[test]
+fn all_the_joint_reads_that_a_paused_follower_has_are_given_up_at_their_first_timeout() {
+    let (mut cluster, [_, local, _]) = labelled();
+    cluster.pause(local, |cluster| {
+        let reads = Vec::from_iter((0..600).map(|_| cluster.send("both u u")));
+        assert_eq!(counts(cluster), [600, 0]);
+        let end = cluster.now + 150 * MILLISECOND;
+        while cluster.now < end {
+            assert_eq!(cluster.ask("increment u a"), "Done");
+            cluster.now += 10 * MILLISECOND;
+            cluster.flush(GATE);
+        }
+        let answers = reads.into_iter().filter_map(|read| cluster.answer_so_far(read));
+        assert_eq!(answers.filter(|answer| answer == "open a, Units([1])").count(), 600);
+    });
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod deadlines;
 mod expiry;
 mod folds;
 mod former_tags;
+mod joint_reads;
 mod lattices;
 mod ledger;
 pub mod overload;

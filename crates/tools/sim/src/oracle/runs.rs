@@ -9,6 +9,7 @@ use std::ops::Range;
 use becalm_interpret::Arrival;
 use becalm_node::{Bytes, CLEANUP_STEP, Op, Outcome, Reply, RequestId, Run, StepId, TableId, Trace, Version};
 
+use super::joint_reads::JointReads;
 use super::ledger::NEVER;
 use super::require;
 use crate::Violation;
@@ -169,8 +170,7 @@ impl<'h> Runs<'h> {
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
         let mut last_found_sealed = BTreeMap::new();
-        // The first and the last testimony for each joint read. There are several only if it was copied, or needed a round.
-        let mut testimonies = BTreeMap::<u64, (Moment, Moment)>::new();
+        let mut joint_reads = JointReads::default();
         let (mut founded_shards, mut stranded) = (BTreeSet::new(), BTreeSet::new());
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
@@ -209,14 +209,13 @@ impl<'h> Runs<'h> {
                             last_found_sealed.insert((process, table, key), moment) > Some(last.began);
                     }
                 }
-                Entry::Traced(_, Trace::Testified { rpc }) => {
-                    testimonies.entry(*rpc).or_insert((moment, moment)).1 = moment
-                }
-                // The first read must have been over at the testimony, and the second must have come after it.
+                Entry::Traced(_, Trace::Testified { rpc }) => joint_reads.testified(*rpc, moment),
+                Entry::Traced(_, Trace::Looked { rpc, needs_round }) => joint_reads.looked(*rpc, moment, *needs_round),
+                // The first read must have been over at that moment, and the second must have come after it.
                 Entry::Traced(_, Trace::ReadJointly { run, rpc }) => {
                     let step = performed.get_mut(run).and_then(|steps| steps.last_mut());
-                    let Some(((_, step), &(first, last))) = step.zip(testimonies.get(rpc)) else {
-                        return Err(Violation::new("a joint read has a testimony", format!("@{moment}")));
+                    let Some(((_, step), (first, last))) = step.zip(joint_reads.moment_between(*rpc)) else {
+                        return Err(Violation::new("a joint read has a testimony and a look", format!("@{moment}")));
                     };
                     match step.op {
                         Op::Read { .. } => step.ended = last,

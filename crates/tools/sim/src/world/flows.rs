@@ -67,7 +67,7 @@ impl Flows {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
             Trace::Supplied { .. } | Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
             Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
-            Trace::Testified { .. } | Trace::ReadJointly { .. } => {}
+            Trace::Testified { .. } | Trace::Looked { .. } | Trace::ReadJointly { .. } => {}
             Trace::MergeIntended { .. } | Trace::FencedToExpire(_) => return false,
             Trace::DeadlineSet { run, step } => return self.deadlines.insert((*run, *step)),
             Trace::Cancelled { run, .. } if !self.cancelled.insert(*run) => return false,

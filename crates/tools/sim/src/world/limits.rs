@@ -76,7 +76,7 @@ impl Limits {
             Trace::MergeIntended { run, step } => _ = self.intended.insert((*run, *step)),
             Trace::Logged { run, .. } | Trace::Cancelled { run, .. } => _ = self.decided.remove(run),
             Trace::Supplied { .. } | Trace::Errored { .. } | Trace::Finished { .. } | Trace::FencedToExpire(_) => {}
-            Trace::Testified { .. } | Trace::ReadJointly { .. } => {}
+            Trace::Testified { .. } | Trace::Looked { .. } | Trace::ReadJointly { .. } => {}
             Trace::DeadlineSet { .. } | Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
         }
     }
