@@ -187,6 +187,8 @@ impl NodeSetup {
                 .cluster
                 .quiet_seconds
                 .map_or(default.quiet_time, |it| u64::from(it.get()) * becalm_node::SECOND),
+            hears_peers_through_hubs: self.cluster.hubs_within_cells
+                && self.cluster.uses_hubs(self.node(), self.node()),
             ..default
         };
         Config {

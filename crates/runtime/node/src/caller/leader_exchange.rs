@@ -31,6 +31,8 @@ pub struct LeaderExchange {
     may_have_begun: bool,
     is_once: bool,
     was_sent: bool,
+    /// Whether any copy has gone to a follower to be passed on.
+    was_forwarded: bool,
 }
 
 impl LeaderExchange {
@@ -48,6 +50,7 @@ impl LeaderExchange {
             may_have_begun: false,
             is_once: matches!(request, LeaderRequest::Perform { op: Op::Once { .. }, .. }),
             was_sent: false,
+            was_forwarded: false,
         }
     }
 
@@ -111,7 +114,7 @@ impl LeaderExchange {
             None if let Some(leader) = known.filter(|_| is_new_read)
                 && let Some(follower) = peers.follower_for_read(env, self.group.shard, leader) =>
             {
-                (self.asked, self.follower) = (known, Some(follower));
+                (self.asked, self.follower, self.was_forwarded) = (known, Some(follower), true);
                 let read = Forwarded::Read(ToLeader { group: self.group.index, request: &self.request });
                 env.outbox.send(follower, &Message::Forward(correlation_id, read));
             }
@@ -135,9 +138,13 @@ impl LeaderExchange {
     }
 
     /// A deposed leader wakes nobody, and if it is slow its word may come after the request has gone to its successor.
-    pub fn handle_waiting(&mut self, from: &Responder) -> SubRequestStatus {
+    /// A packet's header is written last, and so may already name that successor.
+    pub fn handle_waiting(&mut self, peers: &Peers, from: &Responder) -> SubRequestStatus {
         self.may_have_begun = true;
-        if from.header.leaders[usize::from(self.group.index)].is_none_or(|(term, _)| term < self.term) {
+        let is_current = |(term, leader): (Term, u8)| {
+            term >= peers.term(self.group) && (usize::from(leader) == from.replica_index || self.was_forwarded)
+        };
+        if !from.header.leaders[usize::from(self.group.index)].is_some_and(is_current) {
             covered("told to wait by a deposed leader");
             return SubRequestStatus::Waiting;
         }
@@ -173,6 +180,7 @@ impl LeaderExchange {
     /// unreachable from this node alone, so followers are asked to forward the request.
     fn send_to(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>, is_forwarded: bool) {
         self.asked = leader;
+        self.was_forwarded |= is_forwarded;
         let request = ToLeader { group: self.group.index, request: &self.request };
         let message = match is_forwarded {
             true => Message::Forward(correlation_id, Forwarded::Leader(request)),

@@ -16,7 +16,8 @@ use crate::sim_hooks::covered;
 use crate::wire::CorrelationId;
 use crate::{Credits, MILLISECOND, Micros, SECOND, Shard, Time};
 
-/// An heir is treated like any other shard once it has been awaited for this long, or a sub-request has been in line for it.
+/// An heir is treated like any other shard once it has been known for this long and has no line, or is still awaited,
+/// or a sub-request has been in line for it for as long.
 const SWITCH_LIMIT: Micros = 1500 * MILLISECOND;
 /// In any case it is so this long after the node has heard of it.
 const SETTLING_LIMIT: Micros = 15 * SECOND;
@@ -138,7 +139,7 @@ impl Caller {
         let (Switches { heirs, lines, .. }, peers) = (&mut self.switches, &self.peers);
         heirs.retain(|&(shard, since)| {
             let oldest = lines.iter().filter(|line| line.target.0 == shard).filter_map(Line::oldest).min();
-            let waits_since = if peers.ever_reached(env, shard) { oldest.unwrap_or(env.now) } else { since };
+            let waits_since = if peers.ever_reached(env, shard) { oldest.unwrap_or(since) } else { since };
             env.now < (waits_since + SWITCH_LIMIT).min(since + SETTLING_LIMIT)
         });
         for mut line in std::mem::take(&mut self.switches.lines) {

@@ -55,6 +55,7 @@ impl Group {
     pub(super) fn suspect_a_silent_leader(&mut self, env: &mut Env, lifecycle: &Lifecycle) {
         let raft = &self.raft.raft;
         if let Some(leader) = self.leader().map(|(_, leader)| usize::from(leader))
+            && !env.config.tuning.hears_peers_through_hubs
             && raft.state == StateRole::Follower
             && raft.election_elapsed >= SILENT_TICKS
             && env.now >= self.ignores_silence_until

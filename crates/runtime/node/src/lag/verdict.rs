@@ -3,6 +3,9 @@
 //! A replica that is spared gives up its groups, and is not read from. It still gets every write. Only a minority of a shard
 //! can be spared, or the rest would have too much to do. If more are behind, they are only *relieved* of their groups, and only
 //! while a quick replica has time to lead them all.
+//!
+//! The echo through the loop soon shows that a replica is behind, but also shows troubles that pass or are shared. So work moves
+//! on that evidence alone only if a peer has time for it, and no peer's lag has lately made this replica take its work back.
 
 use super::{ECHO_KINDS, span_of};
 use crate::wire::{Pace, Through};
@@ -27,6 +30,8 @@ pub struct Verdict {
     has_time: bool,
     spared_until: Time,
     hold: Micros,
+    /// Until then only the echo through the log takes work from this replica, since a peer lags too.
+    wary_until: Time,
     /// By the kind of echo.
     evidence: [Evidence; 2],
 }
@@ -89,9 +94,13 @@ impl Verdict {
             let Evidence { worked, span_began, .. } = self.evidence[Through::Log as usize];
             self.has_time = !is_short_of_time && (self.has_time || 2 * worked < now.since(span_began));
         }
-        let mut is_convicted = false;
-        due.into_iter().flatten().for_each(|it| is_convicted |= self.evidence[it as usize].end_span(now, it));
-        self.is_behind = is_convicted || self.is_behind && self.evidence.iter().any(|it| it.spans > 0);
+        let [by_loop, by_log] = due.map(|it| it.is_some_and(|it| self.evidence[it as usize].end_span(now, it)));
+        self.is_behind = by_loop || by_log || self.is_behind && self.evidence.iter().any(|it| it.spans > 0);
+        if !has_room && (self.is_spared || now < self.wary_until) {
+            self.wary_until = now + SHORTEST_HOLD;
+        }
+        let trusts_the_loop = has_room && self.is_spared || has_relief && now >= self.wary_until;
+        let is_convicted = by_log || by_loop && trusts_the_loop;
         if !has_room {
             self.spared_until = Time::MIN;
         } else if is_convicted {

@@ -174,6 +174,20 @@ fn a_busy_leader_stays_through_a_short_silence_and_through_a_pause_that_its_foll
 }
 
 #[test]
+fn a_busy_leader_stays_through_the_silence_of_a_hub_between_it_and_its_followers() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.hears_peers_through_hubs = true);
+    cluster.wait(SECOND);
+    keep_busy(&mut cluster);
+    let leader = cluster.leader(UNITS);
+    let before = term(&cluster, leader);
+    cluster.cut_off.insert(leader);
+    pass(&mut cluster, 500);
+    cluster.cut_off.clear();
+    cluster.wait(SECOND);
+    assert_eq!(UNITS.map(|node| term(&cluster, node)), [before; 3]);
+}
+
+#[test]
 fn a_request_that_reaches_a_new_leader_before_its_first_commit_is_soon_sent_again() {
     let mut cluster = settled();
     UNITS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());
@@ -193,30 +207,64 @@ fn a_request_that_reaches_a_new_leader_before_its_first_commit_is_soon_sent_agai
     assert_eq!(leaders(&cluster, &UNITS), [UNITS[1]]);
 }
 
-#[test]
-fn a_late_word_to_wait_from_a_deposed_leader_holds_up_no_request() {
-    let (mut cluster, [leader, successor, follower]) = (settled(), FLOWS);
+/// A leader begins a workflow and pauses, and is replaced. The gateway hears of that, and then gets the old leader's word to
+/// wait. The successor's packets of that time reach the old leader first if it `hears_first`. Returns whether the
+/// workflow is answered well within the lease of that word.
+fn is_answered_despite_a_late_word_to_wait(hears_first: bool, is_window_full: bool) -> bool {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 1..=1);
+    let [leader, followers @ ..] = FLOWS;
+    cluster.wait(SECOND);
     // The gateway sends a write only to a shard that it has just heard from.
     assert_ne!(cluster.ask("buy other 1"), "503");
     assert_eq!(cluster.ask("increment u more"), "Done");
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     cluster.disconnect(&[leader], &[GATE]);
-    cluster.disconnect(&[GATE], &[successor, follower]);
+    cluster.disconnect(&[GATE], &followers);
+    cluster.history.clear();
+    assert_eq!(cluster.ask("add k a"), "Done");
     let buy = cluster.send("buy k 1");
-    cluster.wait(110 * MILLISECOND);
+    cluster.wait(10 * MILLISECOND);
     assert_eq!(cluster.figure(leader, "calls_in_flight"), 1);
+    let request = cluster.history.iter().rfind(|it| (it.0, it.1) == (GATE, leader)).unwrap().2.clone();
+    if is_window_full {
+        // The first word to wait gives the credit back, and another request takes it.
+        cluster.deliver_lost(leader, GATE);
+        cluster.send("buy j 1");
+        cluster.drain();
+    }
     cluster.stuck = None;
-    cluster.input(leader, Input::Drain);
-    cluster.wait(110 * MILLISECOND);
-    assert_eq!(leaders(&cluster, &FLOWS), [successor]);
-    // The reply to the first copy names the successor. A later copy would have the follower relay the request.
-    let first = cluster.lost.iter().find(|it| (it.0, it.1) == (GATE, follower)).unwrap().2.clone();
-    cluster.input(follower, Input::Packet { from: GATE, bytes: &first });
+
+    // The leader has a repeat, and pauses before it has sent its reply.
+    let (mut paused, now) = (cluster.swap(leader, None).unwrap(), cluster.clock(leader));
+    paused.handle(now, Input::Packet { from: GATE, bytes: &request });
+    cluster.lost.clear();
+    cluster.disconnect(&followers, &[leader]);
+    followers.into_iter().for_each(|node| cluster.input(node, Input::Disconnected { peer: leader }));
+    cluster.wait(35 * MILLISECOND);
+    let [successor] = leaders(&cluster, &followers)[..] else { panic!("there is no successor") };
+    let follower = followers.into_iter().find(|&node| node != successor).unwrap();
+    for (.., bytes) in cluster.lost.iter().filter(|it| hears_first && (it.0, it.1) == (successor, leader)) {
+        paused.handle(now, Input::Packet { from: successor, bytes });
+    }
+    cluster.input(follower, Input::Packet { from: GATE, bytes: &request });
+    cluster.drain();
+    cluster.swap(leader, Some(paused));
+    cluster.flush(leader);
     cluster.drain();
     cluster.deliver_lost(leader, GATE);
+    cluster.kill(leader);
     cluster.cut_links.clear();
-    cluster.wait(500 * MILLISECOND);
-    assert!(cluster.answer_so_far(buy).is_some());
+    cluster.wait(600 * MILLISECOND);
+    cluster.answer_so_far(buy).is_some()
+}
+
+#[test]
+fn a_late_word_to_wait_from_a_deposed_leader_holds_up_no_request() {
+    let cases = [(false, false), (true, false), (false, true)];
+    assert_eq!(
+        cases.map(|(hears_first, is_full)| is_answered_despite_a_late_word_to_wait(hears_first, is_full)),
+        [true; 3]
+    );
 }
 
 /// A follower first gives the leader 30 ms to answer a probe. Among five, three followers then stand together.

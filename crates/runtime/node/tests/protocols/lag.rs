@@ -54,6 +54,10 @@ impl Cell {
 
     /// Runs for so many seconds, and returns how many groups each replica then leads.
     fn after(&mut self, seconds: u64, machines: [Machine; 3]) -> [usize; 3] {
+        self.after_span(seconds * SECOND, machines)
+    }
+
+    fn after_span(&mut self, span: Micros, machines: [Machine; 3]) -> [usize; 3] {
         let is_stopped = |node: NodeId, now: Micros| match machines[machine_of(node)] {
             Stalls(percent) => {
                 let slot = now / (6 * MILLISECOND);
@@ -64,7 +68,7 @@ impl Cell {
         };
         let cluster = &mut self.cluster;
         cluster.disconnect(&NODES, &NODES);
-        for step in 0..seconds * SECOND / STEP {
+        for step in 0..span / STEP {
             cluster.now += STEP;
             let now = cluster.now;
             for node in NODES.into_iter().filter(|&node| !is_stopped(node, now)) {
@@ -125,6 +129,10 @@ impl Cell {
 fn a_slow_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_without_trouble() {
     for trouble in [Stalls(70), SlowLink(10)] {
         let mut cell = Cell::new();
+        let terms = cell.terms();
+        assert_eq!(cell.after_span(300 * MILLISECOND, [Well, trouble, Well]), [1; 3], "{trouble:?}");
+        assert_eq!((cell.after(2, [Well; 3]), cell.terms()), ([1; 3], terms), "{trouble:?}");
+        let mut cell = Cell::new();
         assert_eq!(cell.after(1, [Well, trouble, Well])[1], 0, "{trouble:?}");
         assert_eq!(cell.after(2, [Well, trouble, Well])[1], 0, "{trouble:?}");
         assert_eq!(cell.lagging(), [false, true, false]);
@@ -133,6 +141,32 @@ fn a_slow_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_wit
         assert_eq!(cell.after(24, [Well; 3])[1], 0, "{trouble:?}");
         assert_eq!(cell.after(6, [Well; 3]), [1; 3], "{trouble:?}");
     }
+}
+
+#[test]
+fn a_second_of_trouble_moves_no_group_while_no_peer_has_time_for_it() {
+    for trouble in [Stalls(70), SlowLink(10)] {
+        let mut cell = Cell::new();
+        cell.after(1, [Busy, Well, Busy]);
+        assert_eq!(cell.after(1, [Busy, trouble, Busy]), [1; 3], "{trouble:?}");
+        assert_eq!(cell.lagging(), [false; 3], "{trouble:?}");
+        assert_eq!(cell.after(2, [Busy, trouble, Busy])[1], 0, "{trouble:?}");
+    }
+}
+
+#[test]
+fn two_replicas_that_seem_behind_by_turns_are_each_spared_only_once_for_a_short_trouble() {
+    let mut cell = Cell::new();
+    let mut after_a_turn_of = |slow: usize| {
+        cell.after_span(800 * MILLISECOND, std::array::from_fn(|at| if at == slow { SlowLink(10) } else { Well }));
+        let lagging = cell.lagging();
+        cell.after(2, [Well; 3]);
+        lagging
+    };
+    assert_eq!([0, 1].map(&mut after_a_turn_of), [[true, false, false], [false, true, false]]);
+    (0..14).for_each(|turn| assert_eq!(after_a_turn_of(turn % 2), [false; 3], "turn {turn}"));
+    cell.after(3, [SlowLink(10), Well, Well]);
+    assert_eq!(cell.lagging(), [true, false, false], "a trouble that lasts still counts");
 }
 
 #[test]

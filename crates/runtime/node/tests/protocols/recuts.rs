@@ -361,6 +361,23 @@ fn heirs_that_have_little_time_to_spare_work_off_a_long_pause_and_nothing_is_ref
 }
 
 #[test]
+fn a_surge_soon_after_a_clean_switch_is_refused_as_early_as_any_other() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 8..=8);
+    let recut = cluster.prepare(0, 1, 1);
+    cluster.commit(&recut);
+    (0..3).for_each(|machine| cluster.switch(&recut, machine));
+    for nth in 0..3 {
+        cluster.wait(SECOND);
+        assert_eq!(cluster.ask(&format!("add j{nth} a")), "Done");
+    }
+    cluster.hung_logs.extend(recut.heirs[0].replicas.iter().map(|&heir| (heir, Default::default())));
+    let sent = Vec::from_iter((0..100).map(|nth| cluster.send(&format!("add k{nth} a"))));
+    cluster.wait(1100 * MILLISECOND);
+    let refused = sent.into_iter().filter(|&id| cluster.answer_so_far(id).is_some_and(|it| it == "503")).count();
+    assert!(refused >= 80, "{refused} were refused");
+}
+
+#[test]
 fn a_cache_takes_preloaded_entries_only_of_its_last_checkpoint_and_never_in_place_of_a_change() {
     let mut cluster = Cluster::new();
     let add_and_restart = |cluster: &mut Cluster, item: &str| {
