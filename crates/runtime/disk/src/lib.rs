@@ -194,6 +194,8 @@ struct DiskState {
     waiting: space::Waiting,
     /// What the node was last told of the free space.
     is_low: AtomicBool,
+    /// Whether an image is pinned that may be extended, as an agent's may and a backup's may not.
+    is_being_copied: AtomicBool,
     /// What the node last said in [`Disk::allow_deletion`].
     dispensable: Mutex<Option<Incarnation>>,
     /// What it last said in [`Disk::allow_deletion_of_leftovers`].
@@ -287,6 +289,7 @@ impl Disk {
             dispensable_leftovers: Mutex::default(),
             deletes_to_erase: AtomicBool::default(),
             cut,
+            is_being_copied: AtomicBool::default(),
             first_in_log: AtomicU64::default(),
             ages: Mutex::default(),
         });

@@ -16,7 +16,7 @@ pub enum Report {
     /// See [`becalm_node::Input::Fetched`].
     Fetched(Bytes, Option<Vec<u8>>),
     /// Entries that the store had at this checkpoint, for the cache.
-    Preloaded(becalm_node::Position, Vec<(Bytes, Bytes)>),
+    Preloaded(becalm_node::Position, Vec<(Bytes, Bytes)>, Unhandled),
     /// A call has ended. If it has no response, its service may have received it all the same.
     Called(CallId, Result<becalm_node::CallResponse, becalm_node::NoResponse>),
     /// The files of tokens' keys have changed. See [`becalm_node::Node::replace_key_sets`].
@@ -28,7 +28,20 @@ pub enum Report {
     Drain,
 }
 
-/// Each report answers an effect of the node, tells of a change in the disk or is part of one preload, which bounds how many can wait.
+/// The sender of a report that has one of these sends no other until it has been dropped.
+#[derive(Debug)]
+pub struct Unhandled {
+    pub(crate) _sender: mpsc::Sender<()>,
+}
+
+/// It is no part of what a report says.
+impl PartialEq for Unhandled {
+    fn eq(&self, _: &Unhandled) -> bool {
+        true
+    }
+}
+
+/// Each report answers an effect of the node, tells of a change in the disk or waits for the one before, which bounds how many can wait.
 #[derive(Clone)]
 pub struct Mailbox {
     sender: mpsc::Sender<Report>,

@@ -5,15 +5,17 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::mpsc;
 
 use becalm_net::os;
 use becalm_node::{Partition, Position};
 
 use crate::image::{LATTICES, keys_of};
-use crate::mailbox::Report;
+use crate::mailbox::{Report, Unhandled};
 use crate::{Disk, DiskState};
 
 const THREADS: usize = 4;
+/// Each thread has at most one report of so many in the mailbox, which bounds the work that they add to an iteration of the node.
 const ENTRIES_AT_ONCE: usize = 1024;
 
 impl Disk {
@@ -33,16 +35,22 @@ impl Disk {
 impl DiskState {
     fn preload(&self, checkpoint: Position, since: Position, partitions: Range<Partition>) {
         let (keys, mut entries) = (keys_of(LATTICES, partitions), Vec::new());
+        let mut last = mpsc::channel().1;
+        let mut post = |entries| {
+            let (sender, receiver) = mpsc::channel();
+            _ = std::mem::replace(&mut last, receiver).recv();
+            self.mailbox.post(Report::Preloaded(checkpoint, entries, Unhandled { _sender: sender }));
+        };
         // The node meets any error again, if it needs the key.
         _ = self.tree.scan_since(since, &keys.start, &keys.end, &mut |key, stored| {
             // An empty value may stand for an older one.
             entries.extend((!stored.is_empty()).then(|| (key.into(), stored.into())));
             if entries.len() == ENTRIES_AT_ONCE {
-                self.mailbox.post(Report::Preloaded(checkpoint, std::mem::take(&mut entries)));
+                post(std::mem::take(&mut entries));
             }
             true
         });
-        self.mailbox.post(Report::Preloaded(checkpoint, entries));
+        post(entries);
     }
 }
 
@@ -54,14 +62,33 @@ mod tests {
     use crate::mailbox::Mailbox;
     use crate::tests::{options, scratch};
 
+    fn started(folder: &std::path::Path, poll: &mio::Poll) -> (Disk, mpsc::Receiver<Report>) {
+        let share = Share { partitions: 0..becalm_node::PARTITIONS as Partition, replica_index: 0 };
+        let options = Options { share, ..options(folder) };
+        options.storage.prepare().unwrap();
+        let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
+        (Disk::start(&options, &mailbox).unwrap().0, reports)
+    }
+
+    #[test]
+    fn a_preload_waits_for_the_node_to_handle_each_report() {
+        let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
+        let (disk, reports) = started(folder.path(), &poll);
+        let keys = (0..5 * ENTRIES_AT_ONCE as u32).map(|nth| [&[LATTICES, 0][..], &nth.to_be_bytes()].concat());
+        disk.shared.tree.put(Position(1), keys.map(|key| (key, vec![1])), u64::MAX).unwrap();
+        disk.preload(1 << 20).unwrap();
+        let is_full = |report: &Report| matches!(report, Report::Preloaded(_, entries, _) if !entries.is_empty());
+        for _ in 0..5 {
+            let _unhandled = reports.iter().find(is_full).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            assert!(!reports.try_iter().any(|report| is_full(&report)));
+        }
+    }
+
     #[test]
     fn the_lattices_of_the_newest_checkpoints_are_reported_with_their_last_values() {
         let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
-        let share = Share { partitions: 0..becalm_node::PARTITIONS as Partition, replica_index: 0 };
-        let options = Options { share, ..options(folder.path()) };
-        options.storage.prepare().unwrap();
-        let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
-        let (disk, _recovered) = Disk::start(&options, &mailbox).unwrap();
+        let (disk, reports) = started(folder.path(), &poll);
         let key = |space, hash| vec![space, hash, 0, 0, 0];
         let checkpoints = [
             vec![(key(LATTICES, 0), vec![1; 1 << 20]), (key(LATTICES, 255), vec![1])],
@@ -73,7 +100,7 @@ mod tests {
         }
         disk.preload(1 << 20).unwrap();
         let preloaded = reports.iter().filter_map(|report| match report {
-            Report::Preloaded(checkpoint, entries) => Some((checkpoint, entries)),
+            Report::Preloaded(checkpoint, entries, _) => Some((checkpoint, entries)),
             _ => None,
         });
         let entries = preloaded.take(THREADS).inspect(|it| assert_eq!(it.0, Position(3))).flat_map(|it| it.1);

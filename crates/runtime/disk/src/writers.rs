@@ -161,7 +161,7 @@ impl DiskState {
 
     /// Whether a copy that is catching up waits for a checkpoint. What is logged meanwhile may be copied while requests wait.
     fn is_urgent(&self, pressure: &Pressure) -> bool {
-        pressure.is_awaited() && self.metrics.images.load(Relaxed) > 0
+        pressure.is_awaited() && self.is_being_copied.load(Relaxed)
     }
 
     fn write_checkpoint(&self, mark: Mark, checkpoint: Box<dyn Changes>, gathered_in: Duration) -> io::Result<()> {
@@ -230,6 +230,17 @@ mod tests {
             pressure.mark_awaited();
             pressure
         }
+    }
+
+    #[test]
+    fn an_agents_image_makes_an_awaited_checkpoint_urgent_and_a_backups_does_not() {
+        let (mut node, pressure) = (Source::new(0, ALL), Pressure::default());
+        pressure.mark_awaited();
+        let position = node.work(1).last();
+        let _of_a_backup = node.disk.pin_final(position).wait().unwrap();
+        assert!(!node.disk.shared.is_urgent(&pressure));
+        let _of_an_agent = node.pin();
+        assert!(node.disk.shared.is_urgent(&pressure));
     }
 
     #[test]

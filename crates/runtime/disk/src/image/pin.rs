@@ -210,10 +210,15 @@ impl DiskState {
                 tracing::warn!(images = pinned.len(), "deleting the pinned images to make room");
                 std::mem::take(&mut pinned).into_keys().for_each(|id| self.delete_image(id, 0));
             }
-            self.metrics.images.store(pinned.len() as u64, Relaxed);
+            self.count_images(&pinned);
             let mut ages = self.ages();
             ages.images = (!pinned.is_empty()).then(|| ages.images.unwrap_or_default());
         }
+    }
+
+    fn count_images(&self, pinned: &BTreeMap<u64, Kept>) {
+        self.metrics.images.store(pinned.len() as u64, Relaxed);
+        self.is_being_copied.store(pinned.values().any(|kept| kept.lease.is_some()), Relaxed);
     }
 
     fn answer(&self, leased: Leased, start: Start, run: u64, pinned: &mut BTreeMap<u64, Kept>) {
@@ -225,7 +230,7 @@ impl DiskState {
                 kept.lease.take_if(|_| !request.may_be_extended);
                 let image = kept.image.clone();
                 pinned.insert(id, kept);
-                self.metrics.images.store(pinned.len() as u64, Relaxed);
+                self.count_images(pinned);
                 _ = request.reply.send(Ok(Pinned { image, id, jobs: request.jobs }));
             }
             Err(error) => {
