@@ -12,10 +12,14 @@ use crate::env::Env;
 
 impl Caller {
     pub fn backlog(&self, now: Time) -> usize {
-        if self.windows.backlogged.is_empty() {
+        let lines = || self.switches.lasting_lines(now);
+        if self.windows.backlogged.is_empty() && lines().next().is_none() {
             return 0;
         }
-        let windows = self.windows.iter().map(|it| (it.queue.len_of(class_of(1, 0)), it.answers.in_last_period(now)));
+        let windows = self.windows.iter().map(|it| {
+            let in_line: usize = lines().filter(|line| self.windows.is_window_of(it, line.0)).map(|line| line.1).sum();
+            (it.queue.len_of(class_of(1, 0)) + in_line, it.answers.in_last_period(now))
+        });
         at_the_median(windows.filter(|&(_, answers)| answers > 0).collect())
     }
 

@@ -76,6 +76,12 @@ impl Switches {
         self.heard_of(shard).map(|since| since + SWITCH_LIMIT).filter(|&until| now < until)
     }
 
+    /// The target and the length of each line that has outlasted its heir's [`SWITCH_LIMIT`], and so is a backlog.
+    pub fn lasting_lines(&self, now: Time) -> impl Iterator<Item = (Target, usize)> {
+        let lasting = self.lines.iter().filter(move |line| self.end_of(line.target.0, now).is_none());
+        lasting.map(|line| (line.target, line.waiting.iter().map(VecDeque::len).sum()))
+    }
+
     fn line_for(&mut self, (shard, need): Target) -> Option<&mut Line> {
         self.lines.iter_mut().find(|line| line.target.0 == shard && group_of(line.target.1) == group_of(need))
     }

@@ -114,6 +114,10 @@ impl Windows {
         }
     }
 
+    pub fn is_window_of(&self, window: &Window, (shard, need): Target) -> bool {
+        self.all[shard.tier as usize][shard.index as usize].get(index(need)).is_some_and(|it| std::ptr::eq(it, window))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Window> {
         self.all.iter().flatten().flatten()
     }

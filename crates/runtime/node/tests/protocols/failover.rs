@@ -217,6 +217,14 @@ fn is_answered_despite_a_late_word_to_wait(hears_first: bool, is_window_full: bo
     // The gateway sends a write only to a shard that it has just heard from.
     assert_ne!(cluster.ask("buy other 1"), "503");
     assert_eq!(cluster.ask("increment u more"), "Done");
+    if is_window_full {
+        // This request is parked, and is the first to be sent again. It then takes the only credit.
+        assert_eq!(cluster.ask("add j a"), "Done");
+        assert_eq!(cluster.ask("increment u again"), "Done");
+        (cluster.stuck, cluster.hangs) = (Some("j"), true);
+        cluster.send("buy j 1");
+        cluster.wait(10 * MILLISECOND);
+    }
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     cluster.disconnect(&[leader], &[GATE]);
     cluster.disconnect(&[GATE], &followers);
@@ -224,14 +232,8 @@ fn is_answered_despite_a_late_word_to_wait(hears_first: bool, is_window_full: bo
     assert_eq!(cluster.ask("add k a"), "Done");
     let buy = cluster.send("buy k 1");
     cluster.wait(10 * MILLISECOND);
-    assert_eq!(cluster.figure(leader, "calls_in_flight"), 1);
+    assert_eq!(cluster.figure(leader, "calls_in_flight"), 1 + u64::from(is_window_full));
     let request = cluster.history.iter().rfind(|it| (it.0, it.1) == (GATE, leader)).unwrap().2.clone();
-    if is_window_full {
-        // The first word to wait gives the credit back, and another request takes it.
-        cluster.deliver_lost(leader, GATE);
-        cluster.send("buy j 1");
-        cluster.drain();
-    }
     cluster.stuck = None;
 
     // The leader has a repeat, and pauses before it has sent its reply.

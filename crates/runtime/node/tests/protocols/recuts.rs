@@ -348,6 +348,7 @@ fn heirs_that_have_little_time_to_spare_work_off_a_long_pause_and_nothing_is_ref
     for step in 0..400 {
         sent.extend((0..7).map(|nth| cluster.send(&format!("add k{step}-{nth} a"))));
         cluster.wait(20 * MILLISECOND);
+        assert!(step != 120 || cluster.nodes[&GATE].backlog() > 100, "a line that lasts is a backlog");
         if step == 40 {
             (0..3).for_each(|machine| cluster.switch(&recut, machine));
             cluster.hung_logs.extend(heirs.iter().map(|&heir| (heir, Default::default())));
