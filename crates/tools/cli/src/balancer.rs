@@ -36,7 +36,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let mut listen = args.listen;
-    Follower::new(&args.source).run(args.reload.is_some(), |_, map| {
+    let publish = |_: &Cluster, map: &RoutingMap| {
         let shown = args.to.display();
         let old = read_own(&args.to, haproxy::BEGIN, "a configuration that this command wrote")?;
         if let (Some(old), Some(address)) = (&old, listen) {
@@ -62,7 +62,8 @@ pub fn run(args: Args) -> Result<()> {
         let status = Command::new("sh").args(["-c", reload]).stdin(Stdio::null()).status().context("cannot run sh")?;
         ensure!(status.success(), "{shown} is written, but the command of --reload ended with {status}");
         Ok(format!("Wrote and reloaded {shown}"))
-    })
+    };
+    Follower::new(&args.source).run(args.reload.is_some(), publish, drop)
 }
 
 /// What follows `bind` in a new configuration.

@@ -260,6 +260,30 @@ fn a_routing_map_that_is_kept_current_has_the_gateways_weights_and_marks_the_rou
     assert_eq!(all("routes", "only_reads"), ["true", "true", "true", "true", "true", "false"]);
 }
 
+#[test]
+fn weights_are_asked_for_without_tls_once_the_cluster_has_turned_it_off() {
+    let site = Site::new();
+    site.stand_in();
+    let without_tls = site.read("cluster.toml");
+    site.write("cluster.toml", &without_tls.replace("trust_network = true", "tls = \"tls\""));
+    run(&site.dir, "cluster.toml", "certs").unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
+    command.args(["routes", ".", "--follow", "--program", PROGRAM]).current_dir(&site.dir);
+    let mut follower = command.spawn().unwrap();
+    let are_all = |weight: u8| {
+        let text = fs::read_to_string(site.dir.path().join("routes.json")).unwrap_or_default();
+        text.matches(&format!("\"weight\": {weight}\n")).count() == site.cluster.http_nodes().count()
+    };
+    // The stand-ins speak no TLS.
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        await_that(|| are_all(0));
+        site.write("cluster.toml", &without_tls);
+        await_that(|| are_all(100));
+    }));
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    outcome.unwrap();
+}
+
 /// Sends a request, and leaves its connection non-blocking.
 fn begin(haproxy: &Haproxy, target: &str) -> TcpStream {
     let mut stream = TcpStream::connect(haproxy.address).unwrap();

@@ -52,11 +52,13 @@ impl<'a> Follower<'a> {
     }
 
     /// Gives the routing map to `publish`, which says what it has done. If this `follows`, it goes on for ever, and a failure
-    /// after the first map is only reported and tried again, since a stale map costs only time.
+    /// after the first map is only reported and tried again, since a stale map costs only time. A look that finds the map
+    /// unchanged gives the cluster to `refresh`, since the map does not show all of that.
     pub fn run(
         mut self,
         follows: bool,
         mut publish: impl FnMut(&Cluster, &RoutingMap) -> Result<String>,
+        refresh: impl Fn(Cluster),
     ) -> Result<()> {
         let say = |line: &str| eprintln!("{}", printable(line));
         let (mut published, mut complaint) = (None, None);
@@ -68,6 +70,8 @@ impl<'a> Follower<'a> {
                     let (gateways, shards) = (map.gateways.len(), map.tiers.iter().flatten().count());
                     say(&format!("{}. Gateways: {gateways}. Shards: {shards}.", publish(&cluster, &map)?));
                     (published, published_at, may_be_lost) = (Some(map), Some(Instant::now()), is_soon);
+                } else {
+                    refresh(cluster);
                 }
                 Ok(())
             });

@@ -33,10 +33,11 @@ pub fn run(args: Args) -> Result<()> {
         let file = file.clone();
         std::thread::spawn(move || file.follow_weights());
     }
-    Follower::new(&args.source).run(args.follow, |cluster, map| {
+    let publish = |cluster: &_, map: &_| {
         file.replace(cluster, map)?;
         Ok(format!("Wrote {}", args.to.display()))
-    })
+    };
+    Follower::new(&args.source).run(args.follow, publish, |cluster| file.refresh(cluster))
 }
 
 /// Reads a file that is to be replaced, unless it is missing or empty. One without `mark` in it is somebody else's, and is refused.

@@ -39,6 +39,12 @@ impl MapFile {
         Ok(())
     }
 
+    /// Takes a later state of the cluster whose map was last written. It may be reached in another way, as with TLS.
+    pub fn refresh(&self, cluster: Cluster) {
+        let mut written = self.written.lock().expect("no panics");
+        *written = written.as_ref().map(|it| Arc::new((cluster, it.1.clone())));
+    }
+
     /// Writes the map again whenever a weight changes, for ever.
     pub fn follow_weights(&self) {
         let (mut connections, mut complaint) = (KeptConnections::default(), None);
