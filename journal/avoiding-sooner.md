@@ -81,8 +81,7 @@ We replayed the recorded spans under other thresholds.
 - **That slow links alone delayed the follower of the map.** The rig's route to the slow machine has no source address, so no *new* connection reaches that machine. The rig is unchanged, since it is only harsher.
 
 ## What is left
-- The test of rule 3 also passes without the rule, so that has no guard. Those of rules 1, 2 and 4 fail without theirs.
-- A quick verdict does not ask whether a peer has time for the groups.
+- Rules 1 to 3 have [since been narrowed](testers-splits-and-silence.md#what-was-fixed). A replica still says that it has time until its grant shrinks, so a quick verdict can overload one that is nearly full.
 - No detector was deleted, and one was added. Lag compares, so it cannot replace the late syncs, and it takes too long to replace `lagged_at`.
 - A gateway has no evidence of its own, so one that is starved beside prompt replicas keeps at least half of its weight.
 - Own work is measured in CPU time. On a machine with no core to spare, a busy leader waits for longer than that explains, and may be spared. That is probably why [`rush`](runs.md) swapped its leaders. It was not run again.

@@ -1752,3 +1752,13 @@ See [those](testers-last-reading.md#what-was-fixed). No limit, seed or timing ha
 | --- | --- |
 | `a_cluster_keeps_a_webhook_…` | It has one more trial, which is paid for after the backup. It reconciles `paid` before `resume`, and requires that this wait then ends |
 | `fixtures/check.py` | Its last `status` has `--json`, and must give the same warning there. For formats 24 and 25, so must `upgrade` |
+
+## With the fixes after the reading of splits and silence
+See [those](testers-splits-and-silence.md#what-was-fixed). No second reader has judged these yet.
+
+| Test | Change |
+| --- | --- |
+| `a_slow_replica_gives_up_its_group_…` | It first asserts, in a cell of its own, that 0.3 s of trouble changes no term. The rest is as it was. In one cell the later move took over its second with 70% stalls, with the new rule or without, so that second has little slack. The old line, that a whole second moves nothing, is back in `a_second_of_trouble_…`, where no peer has time |
+| `a_late_word_to_wait_…` | It passed without its rule, and is rewritten. The leader now pauses with its reply unsent, in three cases. Two fail under the earlier rule. It allows 600 ms and not 500, against a lease of 1 s |
+| `heirs_that_have_little_time_…` | It also asserts that the line counts as a backlog |
+| `the_lattices_of_the_newest_checkpoints_…` | It shares its setup with a new test |

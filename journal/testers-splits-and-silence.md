@@ -58,3 +58,28 @@ Leaders that stall in turn cost one election in 30 s, and a handover back.
 
 ## What no test reaches
 The real copy's test of digests has no deletion, so none checks a slot that is cleared and then missed against a whole recut. No simulation runs `Copier`, `copy_tails` or the preload.
+
+## What was fixed
+None of this had been run on real processes when it was written. The tests of 1, 2, 4 and 7 were run with their rules switched off, and failed.
+
+| | The rule now | Its test |
+| --- | --- | --- |
+| 1 | The loop's echo still makes a replica *behind*, which keeps its peers from being spared. It takes work from the replica only if a peer has time, and if no peer's lag has ended the replica's own time of being spared in the last 25 s. Each lag of a peer renews those 25 s. Otherwise the log's echo decides, as it used to | `a_second_of_trouble_moves_no_group_…`, `two_replicas_that_seem_behind_by_turns_…` |
+| 2, 3 | An heir with no line is like any shard from 1.5 s on. A line that lasts beyond that counts in the gateway's backlog, so P442 holds as before | `a_surge_soon_after_a_clean_switch_…`, `heirs_that_have_little_time_…` |
+| 4 | `Waiting` counts only if its header has the latest known term, and names its sender as leader or the request has been forwarded | `a_late_word_to_wait_…` |
+| 5 | Each thread of a preload waits until the loop has handled its last 1,024 entries. It reads 128 MiB at most | `a_preload_waits_for_the_node_…`. The 128 MiB have none |
+| 6 | The weights' thread gets the cluster of every look | `weights_are_asked_for_without_tls_…` |
+| 7 | A replica whose shard talks through hubs takes no hint from a silence | `a_busy_leader_stays_through_the_silence_of_a_hub_…` |
+| 8 | Only an image that may be extended, which is an agent's, makes a checkpoint urgent | `an_agents_image_makes_…` |
+
+**Why verdicts flapped.** With two of three machines stuttering, row 3 of the scorecard had p99s of 118, 126, 191 and 422 ms, against 90, 91, 107 and 322 before the loop's echo. One replica was spared at 5.5 s, took its share at 6.8 s, and was spared again at 14.6 s.
+By reasoning, only the healthy machine's gateways accuse either, so the votes are close, and each seems behind in turn. To spare one then gives half of the traffic to a machine that has half of its time.
+
+| Option | Why not |
+| --- | --- |
+| The loop's echo counts for nothing while a peer is behind | The first to be spared would stay so, and the other slow machine would keep its share |
+| It spares nobody for 25 s after any peer has been behind | Row 4's next machine would wait for the log's echo, whenever it is in the same cell as the last |
+| A peer has time only while it is idle for half of each span | Rows 1 and 2 run at half of the peak, so they might lose their quick verdicts |
+
+So each replica can still be spared once by mistake. The limit of 128 MiB changes nothing at the default budget, so only the back pressure can help row 10.
+While a line stands, adds and views are still full `Quorum`s, and `are_steps_behind` and `is_overloaded` do not see it.
