@@ -27,6 +27,7 @@ The design also had `retry for ever`. It was left out: `retry for 365 days` says
 | An operator cancels or abandons | A repeat gets 409 or 500 after a 200. | By rule 4 it cannot be cancelled, and by rule 3 abandoning keeps the answer. |
 | The answer's lifetime passes while the receiver is down | A marker takes its place, the workflow stores it again, and it returns after a 410. | The sweep takes only answers that are stored as given. So the lifetime counts from `done`, and anything may go late. |
 | The key is erased meanwhile | A repeat is shown erased data for as long as the receiver is down. | A repeat looks for the erasure first, and gets 410. The workflow runs to its end, as any that is past its `once` does. |
+| A leader that does not know that it is deposed has the answer in memory | It repeats what its successor has erased. | [That was missed at first](bugs/2410-deposed-leader-repeats-an-erased-answer.md). A repeat waits for a commit. |
 | A shard is split or merged | The duty is lost. | It is a journal, which moves with its partition, as its answer's name does. |
 | A forced recovery commits a deposed leader's intent | It is told, although the real leader told another. | The same holds of a stored answer in such an entry. |
 | A held shard has a workflow just before its early answer | It answers before the operator could bar it. | The step waits for `resume`, unless the workflow has made a call, which is the rule for any answer. |

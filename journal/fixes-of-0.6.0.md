@@ -13,7 +13,7 @@
 - **Output and signals.** No node, agent or `up` waits or ends because its output is full, closed or failing. It drops lines, and later logs how many. Another command that fails to write a line exits with 1, unless its pipe was closed.
   Nodes of `start` and of an agent outlive their terminal. `run`, `agent`, `balancer` and `routes` end at SIGTERM and SIGINT as process 1 too.
 - **Machines.** A disk that stalls now and then neither puts off a split, nor fails a forced recovery or a restore. Names work with IPv4, IPv6 or both, and may begin alike. One slow lookup delays no other. `up` fits its budgets to its container's limit, and `prepare --once` syncs what it made.
-- **Requests and calls.** A body that is too long gets 413 as soon as that is known. An attempt that got no connection no longer puts its call in doubt.
+- **Requests and calls.** A body that is too long gets 413 as soon as that is known. An attempt that got no connection no longer puts its call in doubt. A deposed leader repeats no answer that its successor has erased.
 
 ## What the fixes cost
 Update your runbooks and scripts for these.

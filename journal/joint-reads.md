@@ -49,6 +49,7 @@ Its usual rules then demand that every read which begins after the testimony sho
 No promise was broken in 1,200 seeds of Quillmart with every pass on, or in 1,400 more with splits, cells, backups, one tier, fronts or expiry. The first 1,200 had 6,930 joint reads that answered both steps, 134 that needed a round, and 3,342 that their faults and cold keys declined.
 A planted leader that ignores the digest is caught at seed 9. One that trusts new facts has a scripted test.
 So have one that shows unsynced facts, and a gateway that believes a leader which has been rolled back.
+Quillmart's first catch of `ReadShowsUnsynced` in ordinary reads was now at seed 18,405, of the 20,000 that are searched. [Another program has that search](test-changes.md#with-the-fixes-of-joint-reads).
 
 ## What it gained
 These are single runs of 15 s on 8 cores, with 600,000 carts, on a virtual machine whose host was short of CPU at times. No history broke a promise.

@@ -1232,7 +1232,6 @@ The audit's provider now also gives a retry a 402 that it does not save.
 
 ## A reading from 6d93ae45 to 2c441d4e
 
-
 A reader who wrote none of these changes read them, from 6d93ae45 to 2c441d4e, and built and ran nothing. So each claim that a run passed, or caught a planted bug, is its author's. New tests are not listed.
 
 ### The changes
@@ -1762,3 +1761,12 @@ See [those](testers-splits-and-silence.md#what-was-fixed). No second reader has 
 | `a_late_word_to_wait_…` | It passed without its rule, and is rewritten. The leader now pauses with its reply unsent, in three cases. Two fail under the earlier rule. It allows 600 ms and not 500, against a lease of 1 s |
 | `heirs_that_have_little_time_…` | It also asserts that the line counts as a backlog |
 | `the_lattices_of_the_newest_checkpoints_…` | It shares its setup with a new test |
+
+## With the fixes of joint reads
+| Test | Change | Why |
+| --- | --- | --- |
+| The simulator's oracle | The two steps of a joint read that needed a round meet at its leader's look | Stricter. They overlapped, and now do only if the network has copied the read |
+| `Bug::ReadShowsUnsynced` | It had grown to cover joint reads, which made it easier to catch. It is again planted in ordinary reads alone | The other half is `JointReadShowsUnsynced`, which `a_joint_read_shows_no_fact_before_…` plants. That test asserts all that it did |
+| `every_bug_planted_in_the_runtime_…` | It searches the pinned poll for `ReadShowsUnsynced`, and not Quillmart. **This needs a second reader** | It had not failed. But Quillmart's first catch was at seed 18,405 of 20,000, after half an hour of CPU, so any change of timing could lose it. The number of seeds and the condition are the same |
+| The same | It leaves out `JointReadShowsUnsynced` and `JointReadIgnoresRollback` | Both are new, and `protocols/joint_reads.rs` plants them |
+| `Bug::ForwarderResends` | It has grown: it also lifts a follower's bound, and keeps its copies | It is still one bug, and so easier to catch than it was. `slow_shards.rs` asserts the bound itself |

@@ -20,12 +20,12 @@ This reader wrote none of the code, and attacked `65d851eb..38417aaf` on paper. 
 | --- | --- | --- |
 | 1 | The command refuses a file of flags if no shard is held. The node answers `NotHeld` for each flag whose own shard is not among those named as held, and a replica of that shard also checks the founding. Another node cannot, so a `resume` during the command may let a batch through | `a_flag_is_raised_only_while_its_own_shard_is_held`, `no_flag_is_raised_in_a_cluster_that_is_not_held_…` |
 | 2 | The test lists the waits, and raises the flag of a trial that was paid for after the backup. The numbered steps of a restore and of a recovery now name the waits. A search found no other `resume` that lacks them, and a drill needs none | `a_cluster_keeps_a_webhook_…` |
+| 3 | The leader traces each look, and both steps of a read that needed a round meet there | The unit tests of `oracle/joint_reads.rs` |
 | 4 | Real clusters on names with IPv6 addresses alone, and with both families, are asked directly and through HAProxy. Three replicas serve with full logs | `examples/ipv6.rs`, `replicas_serve_and_stop_while_nobody_reads_their_logs` |
 | 5 | `status` still passes. The warnings are [also in its JSON, and at the first start](old-data.md#the-decision) | `the_first_start_on_data_of_release_0_5_…`, and the fixtures of formats 24 and 25 |
 | 6 | Leftovers, and damaged data too, go for an `erase` alone only once the node is ready. For lack of room they go as before, since a full node cannot catch up | `leftovers_go_for_an_erase_only_once_the_node_has_caught_up` |
+| 7 | A joint read is given up without the budget. That was not measured in a real overload. A late one still marks its follower, for a second | `all_the_joint_reads_that_a_paused_follower_…` |
 | 8 | `reconcile waits` prints the keys that it has whole, and then fails, with the reason and the workflows. `reconcile list` says the same and passes | `each_workflow_whose_keys_are_not_all_known_…`, and the second test of row 1 |
-
-Findings 3 and 7 are open.
 
 ## What held
 **Joint reads**

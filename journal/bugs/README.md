@@ -514,4 +514,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2381 | [The log's thread could end when a lease came back](2381-log-thread-ends-at-a-revived-lease.md) | Fixed |
 | 2390 | [A stall of every disk of a shard can move its leader](2390-shared-stall-moves-the-leader.md) | Fixed |
 | 2400 | [One reply that shows a page whole excuses a request's other replies](2400-one-reply-excuses-the-others.md) | Fixed |
+| 2410 | [A deposed leader repeated an answer that its successor had erased](2410-deposed-leader-repeats-an-erased-answer.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

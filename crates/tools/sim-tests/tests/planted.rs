@@ -54,7 +54,7 @@ fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u6
 fn every_bug_planted_in_the_runtime_is_caught() {
     let (quillmart, reach, ledger) = (programs::quillmart(), programs::pinned_reach(), programs::pinned_open_ledger());
     let (several_keys, shop) = (programs::several_keys(), programs::shop());
-    let late_faults = programs::late_faults();
+    let (late_faults, poll) = (programs::late_faults(), programs::pinned_poll());
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
@@ -95,6 +95,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
+            // Quillmart's first catch came only after 18,000 seeds.
+            Bug::ReadShowsUnsynced => &poll,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
             Bug::ErrorAnsweredAfterCall | Bug::ErrorReleasesAfterCall => &late_faults,
             // These have a test of their own, which names the promise that each breaks.

@@ -119,6 +119,44 @@ fn no_repeat_is_told_of_an_erasure_that_is_not_committed() {
     assert_eq!(cluster.answer(repeat), "410");
 }
 
+/// The leader and its gateway hibernate, while a new leader erases the key. They wake alone, with their clocks as they were, and
+/// the request is then repeated. Gives what it is told once the leader has also had these late packets.
+fn told_by_a_deposed_leader(
+    mut cluster: Cluster,
+    request: &str,
+    late: Vec<(NodeId, NodeId, Vec<u8>)>,
+) -> Option<String> {
+    let stopped_at = cluster.now;
+    let asleep = [cluster.leader(FLOWS), GATE].map(|node| (node, cluster.swap(node, None).unwrap()));
+    cluster.start(GATE);
+    cluster.wait(4 * SECOND);
+    assert_eq!([cluster.ask("run k 2 !"), cluster.ask(request)], ["secret", "410"]);
+    cluster.drain();
+    (cluster.nodes, cluster.now) = (asleep.into(), stopped_at);
+    let repeat = cluster.send(request);
+    cluster.wait(20 * MILLISECOND);
+    cluster.deliver_again(late);
+    cluster.answer_so_far(repeat)
+}
+
+#[test]
+fn a_deposed_leader_does_not_repeat_an_early_answer_that_its_successor_has_erased() {
+    let (mut cluster, first) = with_a_call_in_flight("run k 1 <?");
+    assert_eq!(cluster.answer(first), "secret");
+    assert_eq!(told_by_a_deposed_leader(cluster, "run k 1 <?", Vec::new()), None);
+}
+
+#[test]
+fn a_deposed_leader_that_hears_late_of_the_commit_of_an_erased_answer_does_not_tell_a_repeat() {
+    let (mut cluster, _) = with_a_call_in_flight("run k 1 ?<?");
+    cluster.disconnect(&FLOWS, &[cluster.leader(FLOWS)]);
+    cluster.answer_calls();
+    cluster.wait(20 * MILLISECOND);
+    cluster.cut_links.clear();
+    let acknowledgements = std::mem::take(&mut cluster.lost);
+    assert_eq!(told_by_a_deposed_leader(cluster, "run k 1 ?<?", acknowledgements), None);
+}
+
 #[test]
 fn the_second_request_to_erase_a_key_keeps_its_answer_unless_that_was_gone_already() {
     for (request, repeated) in [("run k 1 ?!", "secret"), ("run k 1 <?!", "410")] {

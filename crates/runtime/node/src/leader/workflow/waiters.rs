@@ -3,6 +3,9 @@
 //! An erasure ends every answer at its key, but a workflow that is under way runs to its end. A caller that was waiting by
 //! then gets its answer. One that comes later does not, unless the workflow has erased the key too. It gets 410 if the workflow
 //! has answered already. Otherwise it gets 504, since it may be the attempt that began the workflow, asking a new leader.
+//!
+//! A leader may have been deposed, and not know of an erasure or an expiry. So a caller that joins a workflow is told nothing
+//! before the commit of an entry that is proposed after it came, just like one that asks for a stored answer.
 
 use super::{SchedulerState, Workflow};
 use crate::leader::Context;
@@ -17,6 +20,8 @@ const MAX_WAITERS: usize = 64;
 pub struct Waiter {
     pub node: NodeId,
     correlation_id: CorrelationId,
+    /// Whether the workflow had been admitted before it came.
+    has_joined: bool,
     came_after_erasure: bool,
     came_after_answer: bool,
 }
@@ -31,9 +36,11 @@ impl Workflow {
         node: NodeId,
         correlation_id: CorrelationId,
     ) {
-        let came_after_erasure = self.journal.bytes > 0 && cx.is_erased(&self.name);
+        let has_joined = self.journal.bytes > 0;
+        let came_after_erasure = has_joined && cx.is_erased(&self.name);
         let answer = self.answer_for_a_repeat();
-        let waiter = Waiter { node, correlation_id, came_after_erasure, came_after_answer: answer.is_some() };
+        let waiter =
+            Waiter { node, correlation_id, has_joined, came_after_erasure, came_after_answer: answer.is_some() };
         if let Some(reply) = answer {
             return self.tell(cx, shared, waiter, reply, true);
         }
@@ -50,8 +57,8 @@ impl Workflow {
         }
     }
 
-    /// Tells a caller the answer, as soon as it `is_committed`. A 410 always waits for a commit, since the erasure may not
-    /// have had one.
+    /// Tells a caller the answer, as soon as it `is_committed` if that caller began the workflow. A 410 always waits for a
+    /// commit, since the erasure may not have had one.
     pub(super) fn tell(
         &self,
         cx: &mut Context,
@@ -65,7 +72,7 @@ impl Workflow {
             return cx.proposer.then(Then::Reply(to.node, to.correlation_id, outcome));
         }
         let outcome = shared.outcome_of(self.id.partition, reply.clone(), self.obligations.given_up.clone());
-        match is_committed {
+        match is_committed && !to.has_joined {
             true => cx.env.outbox.send(to.node, &Message::Outcome(to.correlation_id, outcome)),
             false => cx.proposer.then(Then::Reply(to.node, to.correlation_id, outcome)),
         }
