@@ -7,7 +7,7 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 
 | | |
 | --- | --- |
-| The job | [How we know its number](main-job.md) · [where the time goes on 30 machines](where-the-time-goes.md) · [the generator](generator.md) · [tuning the Redis peer](redis.md) · [the worst moments](worst-moments.md) · [where the CPU goes, and what was tried](speed.md) · [making the one path cheap](cheap-requests.md) · [batches and rows](batches.md) · [where the other 20 µs are](cache-misses.md) · [cold reads, and other attempts](cold-reads.md) · [0.4.0 against its opponents](against-6791b508.md) · [0.6.0 against Redis](against-redis.md) · [its rates, and its scorecard](rates-of-0.6.0.md) · [a leaner checkout](lean-checkout.md) · [with fewer copies](fewer-copies.md) · [in epochs](epochs.md) · [and why not with fewer waits](fewer-waits.md) · [answers in fewer bytes](packed-answers.md) · [a saturated gateway](saturated-gateways.md) · [sharing eight cores](cores.md) · [roles that share nodes](tiers.md) · [two tiers, and the pace](two-tiers.md) · [lag, and grants that survive a stall](lag.md) · [avoiding a slow machine sooner](avoiding-sooner.md) · [cells](cells.md) · [runs of the benchmarks](benchmark-runs.md) |
+| The job | [How we know its number](main-job.md) · [where the time goes on 30 machines](where-the-time-goes.md) · [the generator](generator.md) · [tuning the Redis peer](redis.md) · [the worst moments](worst-moments.md) · [where the CPU goes, and what was tried](speed.md) · [making the one path cheap](cheap-requests.md) · [batches and rows](batches.md) · [where the other 20 µs are](cache-misses.md) · [cold reads, and other attempts](cold-reads.md) · [0.4.0 against its opponents](against-6791b508.md) · [0.6.0 against Redis](against-redis.md) · [its rates, and its scorecard](rates-of-0.6.0.md) · [its final rates, and other traffic](final-rates-of-0.6.0.md) · [a leaner checkout](lean-checkout.md) · [with fewer copies](fewer-copies.md) · [in epochs](epochs.md) · [and why not with fewer waits](fewer-waits.md) · [answers in fewer bytes](packed-answers.md) · [a saturated gateway](saturated-gateways.md) · [sharing eight cores](cores.md) · [roles that share nodes](tiers.md) · [two tiers, and the pace](two-tiers.md) · [lag, and grants that survive a stall](lag.md) · [avoiding a slow machine sooner](avoiding-sooner.md) · [cells](cells.md) · [runs of the benchmarks](benchmark-runs.md) |
 | The language | [Its design](language.md) · [the checker](checker.md) · [stream types](stream-types.md) · [lower bounds](so-far.md) · [coming to rest](coming-to-rest.md) · [what it let through](unmarked.md) · [the front end](front-end.md) · [the reference](reference-interpreter.md) · [steps on several keys](several-keys.md) · [a first use](new-user.md) · [tests of business rules](business-tests.md) · [shared flows](shared-flows.md) · [time and ids](time-and-ids.md) · [webhooks](webhooks.md) · [pages](pages.md) · [live reads](live-reads.md) · [installing](installing.md) · [watching](watch.md) · [timing requests](metrics.md) · [why no timing gets through](why-no-timing.md) |
 | The compiler | [Emitted code](emitted-code.md) · [the encoding of values](value-encoding.md) · [settings travel with the event](settings.md) · [edits and versions](versions.md) · [edits by clauses](clauses.md) · [guards](guards.md) · [the tag of a `?` field](tags.md) · [ids that outlast edits](lasting-ids.md) · [the budget](budget.md) · [the size of a step](code-size.md) · [the plan](plan.md) · [rewrites](rewrites.md) · [deltas](deltas.md) · [compiled ends](compiled-ends.md) · [a fault after a call](after-a-call.md) · [judging what has served](judging-old-edits.md) · [a version is served once](served-once.md) · [a workflow logs its budget and its stop](logged-budget.md) · [added roles](added-roles.md) · [one consent for old data](old-data.md) |
 | The protocols | [One lattice](one-lattice.md) · [checking for room](checking-for-room.md) · [why that takes a round trip](one-round-trip.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [its commands](prepare-and-init.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [going on after the answer](early-answers.md) · [deadlines](deadlines.md) · [signed tokens](signed-tokens.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [two reads in one message](joint-reads.md) · [reading a held key](held-keys.md) · [old disks](old-disks.md) · [shares of waiting work](shares.md) · [sure time](sure-time.md) · [no single clock decides](no-single-clock.md) |

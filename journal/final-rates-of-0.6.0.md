@@ -1,0 +1,87 @@
+# The final rates of 0.6.0, and other traffic
+
+## The problem
+[The last claim](rates-of-0.6.0.md) was 160,000 requests a second, which was not the ceiling, and no other traffic had been compared with `beb76120`. Since then came [cures for backlogs](backlogs.md), [joint reads](joint-reads.md), [quicker verdicts](avoiding-sooner.md) and [quieter splits](unnoticed-splits.md).
+No history below broke a promise.
+
+Each section had a fresh virtual machine with 32 cores of an AMD EPYC (family 25) and a real disk, which ran nothing else. 60 GiB were written and freed first. Its host had other tenants, so compare only within a section.
+*Stolen* is the seconds that the host took from the 32 virtual CPUs during a run, by `/proc/stat`. P99s are in ms, of views, adds, stock reads and checkouts. No run is left out.
+
+Short runs used the parts of `bench/compare.py`, on 8 cores, but tried rising rates on one filled service until one missed. So a later rate met a larger store.
+
+## Other traffic, before those changes
+These are `65d851eb` and `beb76120`, for 9 s after 4. `perf` sampled 3 s of each. `big` had 200,000 carts, `cold` 3,155,000 with 64 MiB a node, and the others 400,000.
+
+| Traffic | Commit | Rate | Verdict | p99s | µs a request | Stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| `big` | `65d851eb` | 12,000 | pass | 5, 8, 8, 27 | 317 | 0 |
+| | | 16,000 | pass | 6, 9, 9, 33 | 268 | 0 |
+| | | 21,000 | pass | 14, 18, 12, 49 | 252 | 0 |
+| | `beb76120` | 12,000 | pass | 6, 9, 7, 30 | 384 | 0 |
+| | | 16,000 | pass | 7, 11, 9, 49 | 326 | 0 |
+| | | 21,000 | miss | 15, 20, 13, 319 | 313 | 1 |
+| `cold` | `65d851eb` | 60,000 | miss | 14, 22, 13, 65 | 103 | 1 |
+| | `beb76120` | 60,000 | miss | 2,040, 2,073, 176, 6,193 | 116 | 18 |
+| `shared` | `65d851eb` | 130,000 | pass | 7, 10, 11, 53 | 44.5 | 0 |
+| | | 160,000 | miss | 506, 725, 485, 528 | 44.4 | 19 |
+| | `beb76120` | 130,000 | miss | 2,228, 2,245, 2,212, 2,294 | 52.1 | 43 |
+| `hot` | `65d851eb` | 14,000 | pass | Checkouts: 60 | 328 | 2 |
+| | | 18,000 | miss | 213 | 266 | 17 |
+| | `beb76120` | 14,000 | miss | 6,717 | 241 | 4 |
+| `flash` | `65d851eb` | 150,000 | miss | 30, 37, 39, 87 | 45.8 | 13 |
+| | `beb76120` | 150,000 | miss | 1,942, 1,950, 1,950, 2,015 | 46.0 | 23 |
+| `slow-provider` | `65d851eb` | 80,000 | pass | 10, 16, 16, 81 | 71.6 | 61 |
+| | | 130,000 | miss | 232, 240, 245, 315 | 53.4 | 58 |
+| | `beb76120` | 80,000 | miss | 15, 25, 18, 81 | 78.4 | 68 |
+
+The host was starved from the second run of `cold` on, so only `big` ranks the two. The profiles of `65d851eb` gave these shares of the service's samples:
+- **`big`:** storage threads take 51%, in `partition_point` (5.1), `memcmp` (5.1), `Generation::locate` (4.3), `SmallVec::extend` (4.0), `memmove` (4.0), `Item::splice` (2.7) and `Repair::changed` (2.3). The threads that hold them are the carts', so these are the large values' rows, and not the checkouts.
+- **`cold`:** compaction takes 17% and checkpoints 4. The carts' threads take 25, of which 10 are in the kernel, mostly reading the page cache.
+- **`hot`:** the second tier takes 42%, and logs 11. Only `memmove` (4.0) is over 2%. Carts cost 68 µs a checkout, against 32 in `beb76120`, whose overload may flatter it.
+- **`shared` and `slow-provider`:** gateways take 45%, two thirds of it in the kernel, with no function over 3%.
+
+## What each change gained alone
+These are of the standard traffic, with 600,000 carts, for 15 s after 5, in the order in which they ran.
+
+| Build, on `65d851eb` | Rate | Verdict | p99s | µs | Stolen |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 180,000 | pass | 9.7, 14.2, 15.3, 56 | 35.3 | 0 |
+| | 190,000 | miss | No answer | 37.5 | 102 |
+| The cures for backlogs | 180,000 | miss | 17, 27, 34, 122 | 39.1 | 52 |
+| | 190,000 | miss | 59, 78, 92, 270 | 38.6 | 27 |
+| Joint reads | 180,000 | miss | 55, 62, 57, 107 | 33.2 | 8 |
+| | 190,000 | miss | 55, 61, 56, 100 | 34.9 | 0 |
+| The cures, with the send thread at a low priority | 180,000 | pass | 7.0, 10.9, 12.9, 58 | 34.7 | 0 |
+| | 190,000 | miss | 12.5, 18.7, 20.6, 68 | 35.6 | 0 |
+| The cures | 170,000 | pass | 5.8, 9.2, 11.1, 55 | 35.5 | 0 |
+| | 180,000 | pass | 7.2, 11.5, 13.1, 63 | 36.1 | 0 |
+| Joint reads | 170,000 | pass | 8.1, 12.2, 9.5, 58 | 39.1 | 0 |
+| | 180,000 | miss | 2,097, 2,097, 2,089, 2,146 | 39.7 | 30 |
+| Unchanged | 170,000 | miss | 1,933, 1,942, 1,942, 1,991 | 42.2 | 17 |
+| The cures, with five gateways | 190,000 | miss | 34, 59, 117, 350 | 38.9 | 21 |
+| | 200,000 | miss | 92, 115, 183, 457 | 37.3 | 12 |
+| The cures, at a low priority | 190,000 | miss | 954, 958, 963, 1,028 | 39.1 | 27 |
+| The cures | 190,000 | pass | 8.1, 12.6, 15.7, 69 | 34.5 | 0 |
+| | 200,000 | miss | 1,573, 1,589, 1,606, 1,663 | 36.2 | 46 |
+| The cures, under `perf` | 180,000 | miss | 16, 26, 41, 138 | 37.9 | 16 |
+
+- **Every run from which 12 s or more were stolen missed,** whichever the build. The cures mostly missed by tens of milliseconds, and the others by seconds.
+- **The cures alone** passed 190,000 once, which nothing else did. They save no CPU that these runs can show.
+- **Joint reads alone** raised no rate. They took a stock read's p99 from about 1 ms above an add's to 3 below.
+- With the cures alone, row 9 of the scorecard missed with 852, 864, 831, 918, where it had had no answer. Row 8 missed by one second of 111 ms, and answered at least 0.92 of the peak.
+
+On the next host, from which nothing was stolen, **both together** passed 190,000 (6.5, 10.5, 8.1, 60 at 33.0 µs) and 200,000 (8.5, 13.3, 10.5, 71 at 34.4 µs). Redis passed 170,000 there (18.4, 17.8, 17.5, 45 at 36.1 µs).
+A run at 100,000 that killed one node of the second tier and paused another was clean, and missed with 4.6, 8.7, 598, 938.
+
+That host also played `scorecard.py --rate 479520 --seconds 12`, on `65d851eb` with one change each:
+
+| Change | Row | With the fault | Healthy | Verdict, and the same row [before](rates-of-0.6.0.md#the-scorecard) |
+| --- | --- | --- | --- | --- |
+| Quicker verdicts | 1 | 8, 14, 13, 70 | 6, 11, 9, 56 | Pass; a narrow miss |
+| | 2, busy loops | 10, 17, 19, 81 | 6, 10, 9, 54 | Miss; 15, 23, 21, 74 |
+| | 2, slow links | 8, 14, 13, 71 | 6, 10, 9, 53 | Pass; 45, 69, 71, 99 |
+| | 3 | 118, 126, 191, 422 | | Miss, and **worse** than 90, 91, 107, 322. Verdicts came and went |
+| | 4 | 9, 14, 26, 108 | 6, 9, 10, 52 | Miss; 57, 57, 210, 434 |
+| Quieter splits | 10, with 2 million carts | 3,981, 3,080, 3,850, 3,162 | | Miss. The splits refused nothing, and the merges 695,659 attempts; 705,770 in all |
+
+Row 5 did not start, since the machine lacked nftables.
