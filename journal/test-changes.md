@@ -1770,3 +1770,6 @@ See [those](testers-splits-and-silence.md#what-was-fixed). No second reader has 
 | `every_bug_planted_in_the_runtime_…` | It searches the pinned poll for `ReadShowsUnsynced`, and not Quillmart. **This needs a second reader** | It had not failed. But Quillmart's first catch was at seed 18,405 of 20,000, after half an hour of CPU, so any change of timing could lose it. The number of seeds and the condition are the same |
 | The same | It leaves out `JointReadShowsUnsynced` and `JointReadIgnoresRollback` | Both are new, and `protocols/joint_reads.rs` plants them |
 | `Bug::ForwarderResends` | It has grown: it also lifts a follower's bound, and keeps its copies | It is still one bug, and so easier to catch than it was. `slow_shards.rs` asserts the bound itself |
+
+## With ranks by key
+`a_surge_of_seats_starves_no_kind_of_request` is no longer expected to fail, since [92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice) is fixed. Its seeds and its limit are the same.

@@ -1,6 +1,6 @@
 # 92. A surge leaves some kinds of request far less than their share
 
-**Part of this is still open**: [a request that waits for a workflow can be starved](#what-is-left). No answer is wrong, and the shards stay fully used.
+No answer was wrong, and the shards stayed fully used. The last part to be fixed was that [a request which waits for a workflow could be starved](#a-request-that-had-to-win-twice).
 
 ## How it showed
 In the simulator's surges, each kind of request must keep 30% of its rate, and all together 70%, counting none for more than its rate before.
@@ -83,6 +83,27 @@ Sizing each window by its demand was not built: a grant of a few credits cannot 
 
 `a_surge_of_chat_leaves_most_of_each_kind_of_request` and `a_surge_of_seats_leaves_most_of_its_capacity` pass, and `a_surge_is_shed_evenly_…` asks for 90%.
 
-## What is left
-A confirmation in `seats` counts only if its reservation has been run too, so by our reading it must win twice. It used to make up for that by not being shed, and now keeps about half of its rate, and at times under 30%.
-`a_surge_of_seats_starves_no_kind_of_request` is expected to fail.
+## A request that had to win twice
+A confirmation in `seats` counts only if its reservation has been run too, and the two were ranked independently. It used to make up for that by not being shed, and then kept about two thirds of its rate, and at times under 30%.
+After some changes of timing, seed 5 of the test `seats` kept 8 of 28 a second, and failed.
+
+**The fix is in `caller/ranks.rs`.** A request draws its rank at the first queue that it meets, from the key that it asks for there and a period of 2 s of the wall clock, and keeps it. Requests about one key then win or lose together, at every gateway.
+- It is the key of the first queue, and not of the first step, since every request might begin at one idle key. A request that meets no queue draws nothing.
+- A key in debt is still ranked by id, or it would get all of a window or nothing. So is one that often waits for a turn in another window, which runs up no ordinary debt.
+- Accounts are now hashed with the cluster's secret seed, and not the node's, so that gateways agree. Gateways whose clocks differ by 2 s do not, and are as they were before.
+- Keys count only at a gateway where some request has waited at a threshold.
+
+| Fresh seeds | Ranks by id | By key, always | By key, once a request has waited |
+| --- | --- | --- | --- |
+| `seats`, 24 surges from 800002: mean and least % that `confirm` keeps | 64, 36 | 108, 48 | 108, 48 |
+| `seats`, 18 surges from 820000: the same | 64, 40 | Not run | 101, 53 |
+| Those 18: mean % of the capacity | 91.1 | Not run | 95.6 |
+| `poll`, 18 surges | 99.2 | Not run | 98.5 |
+| Quillmart, 60 surges | 93.7 | 92.8 | The same figures as by id, in the 12 that were run |
+| `rules`, whose keys are hot, 36 surges | 70.7 | 70.5 | The same figures as by id, in the 12 that were run |
+
+Our wrong guess was that ranks by key would cost other programs nothing. Quillmart lost 0.9 points, with a standard error of 0.3, mostly in `add` and `remove`. The likely reason is that more of the carts that were checked out had lines. Hence the last condition.
+
+`a_surge_of_seats_starves_no_kind_of_request` was expected to fail, and now passes. Seed 5 keeps 26 of 25. The period of 2 s is the only one that was tried.
+
+**What it costs:** a client that retries at once about a quiet key may lose again for up to 2 s. A request still has to win twice if it waits for one about another key, or about a busy one. None of this has run on real processes.

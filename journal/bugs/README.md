@@ -103,7 +103,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 86 | [`status --ready` passed with a cut link or a stuck checkpoint](86-ready-with-a-cut-link-or-a-stuck-checkpoint.md) | Fixed |
 | 90 | [A gateway whose program has no roles says that it is not ready](90-gateway-with-no-roles-is-never-ready.md) | Fixed |
 | 91 | [A busy key stays in debt after its burst is over](91-busy-key-stays-in-debt.md) | **Partly open** |
-| 92 | [A surge leaves some kinds of request far less than their share](92-surge-starves-some-requests.md) | **Partly open** |
+| 92 | [A surge leaves some kinds of request far less than their share](92-surge-starves-some-requests.md) | Fixed |
 | 93 | [Responses bring more workflows into memory than the budget allows](93-responses-exceed-memory.md) | Fixed |
 | 95 | [Rules never derived again what a forced recovery had forgotten](95-derived-facts-lost-by-a-forced-recovery.md) | Fixed |
 | 96 | [One wrong clock stopped every call over HTTPS](96-one-wrong-clock-stops-https-calls.md) | Fixed |

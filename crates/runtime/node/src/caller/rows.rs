@@ -21,9 +21,9 @@ use smallvec::SmallVec;
 use super::debts::{Account, EXPENSIVE, class_of};
 use super::peers::Need;
 use super::quorum::{Asking, Quorum, Sent, Stage};
-use super::sending::{Sending, rank_of};
+use super::sending::Sending;
 use super::work::account;
-use super::{Answer, Caller, Merger, Owner, Peers, Responder, Rpc, RpcId, Target, WhenHeld, Work};
+use super::{Answer, Caller, Merger, Owner, Peers, Rank, Responder, Rpc, RpcId, Target, WhenHeld, Work};
 use crate::env::{Env, HashMap};
 use crate::fatal::FatalOnPanic;
 use crate::flow_control::{Holder, credits_for};
@@ -195,7 +195,16 @@ impl Row {
 impl Caller {
     /// Begins a request's operation as a row, and sends or queues it. Gives `None`, and does nothing, if it needs a full RPC: if it
     /// would have to wait for anything but a credit, or go through a coordinator, or its key is not [ordinary](Caller::is_ordinary).
-    pub fn begin_row(&mut self, env: &mut Env, request: RequestId, op: &OneKey, when_held: WhenHeld) -> Option<RpcId> {
+    ///
+    /// If it is queued, it draws the request's `rank`, unless an earlier step has.
+    pub fn begin_row(
+        &mut self,
+        env: &mut Env,
+        request: RequestId,
+        rank: &mut Option<Rank>,
+        op: &OneKey,
+        when_held: WhenHeld,
+    ) -> Option<RpcId> {
         let _fatal = FatalOnPanic;
         if !self.is_ordinary(env, op)
             || self.must_await_heir(env, op.target())
@@ -214,8 +223,9 @@ impl Caller {
             self.rpcs.insert_queued_row(QueuedRow { request, began, when_held, kind, account, operands });
             covered("queued for credits");
             env.counts.queued += 1;
+            let rank = *rank.get_or_insert_with(|| self.draw_rank(env, request, account));
             self.debts.charge(account, 1);
-            self.windows.enqueue(env.now, op.target(), class_of(1, 0), Some(rank_of(request)), id);
+            self.windows.enqueue(env.now, op.target(), class_of(1, 0), Some(rank.into()), id);
         } else {
             return None;
         }

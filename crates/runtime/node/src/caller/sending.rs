@@ -15,7 +15,7 @@ use crate::fatal::FatalOnPanic;
 use crate::flow_control::LONGEST_WAIT;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, FromReplica, Message};
-use crate::{Credits, Micros, Outcome, RequestId, Shard, Time};
+use crate::{Credits, Micros, Outcome, Shard, Time};
 
 /// Resends back off to this.
 pub const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;
@@ -84,11 +84,6 @@ impl Sending {
     }
 }
 
-/// A request's rank in the queue of every window. Ids are spread evenly over 16 ranks, by Fibonacci hashing.
-pub fn rank_of(request: RequestId) -> usize {
-    (request.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 60) as usize
-}
-
 impl Caller {
     /// Sends a sub-request if its window has room, and otherwise queues it.
     pub(super) fn offer(&mut self, env: &mut Env, id: CorrelationId) {
@@ -100,6 +95,7 @@ impl Caller {
     /// The same, for a sub-request that takes its place in the queue as if it had come at `since`.
     pub(super) fn offer_as_of(&mut self, env: &mut Env, id: CorrelationId, since: Time) {
         let Some(rpc) = self.rpcs.get(id.rpc) else { return };
+        let rank = if let Some(Owner::Request(request)) = rpc.owner { Some(rpc.work.rank_for(request)) } else { None };
         let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
         let (debt, window) = (self.debts.of(sub_request.account), self.windows.of(sub_request.target));
         window.give_back(std::mem::take(&mut sub_request.sending.credits));
@@ -115,7 +111,7 @@ impl Caller {
             Some(Owner::Settlement { .. } | Owner::Thaw(..) | Owner::Watermark(..)) => URGENT,
             // Nobody waits for these, and there may be thousands at a shard that is down.
             Some(Owner::Watch(..)) => class_of(EXPENSIVE, 0),
-            Some(Owner::Request(request)) => class_of(rpc.cost.max(debt.last_cost), debt.at_rank(rank_of(request))),
+            _ if let Some(rank) = rank => class_of(rpc.cost.max(debt.last_cost), debt.at_rank(rank)),
             // Work that has begun is not held to account for a key, since others made that key popular.
             _ => class_of(rpc.cost.max(debt.last_cost), 0),
         };
@@ -129,11 +125,8 @@ impl Caller {
             // All ordinary work counts alike here, or in a surge every workflow would fall behind every read.
             self.debts.charge(sub_request.account, if sub_request.cost < EXPENSIVE { 1 } else { sub_request.cost });
         }
-        let rank = match rpc.owner {
-            // What has been sent has been admitted here, so its rank has no say in its resends.
-            Some(Owner::Request(request)) if sub_request.sending.sent_at.is_none() => Some(rank_of(request)),
-            _ => None,
-        };
+        // What has been sent has been admitted here, so its rank has no say in its resends.
+        let rank = rank.filter(|_| sub_request.sending.sent_at.is_none());
         self.windows.enqueue(since, sub_request.target, class, rank, id);
     }
 

@@ -9,7 +9,7 @@
 
 use super::debts::class_of;
 use super::peers::Need;
-use super::sending::rank_of;
+use super::ranks::account_for_turns;
 use super::{Caller, Owner, Target};
 use crate::env::Env;
 use crate::flow_control::Throughput;
@@ -85,9 +85,11 @@ impl Caller {
         let may_be_refused = self.rpcs.get(id.rpc).is_some_and(|rpc| !rpc.work.follows_a_write);
         let Some(other) = self.window_to_pass(env, target, request).filter(|_| may_be_refused) else { return false };
         covered("request waited for a turn in another window of its shard");
-        let sending = &mut self.rpcs.sub_request(id).expect("it has a target").sending;
-        (sending.is_queued, sending.due) = (true, Time::MAX);
-        self.windows.enqueue(env.now, other, class_of(1, 0), Some(rank_of(request)), id);
+        let work = &mut self.rpcs.get(id.rpc).expect("it is in flight").work;
+        let (rank, waiting) = (work.rank_for(request), &mut work.sub_requests[id.sub_request as usize]);
+        (waiting.sending.is_queued, waiting.sending.due) = (true, Time::MAX);
+        self.debts.charge(account_for_turns(waiting.account), 1);
+        self.windows.enqueue(env.now, other, class_of(1, 0), Some(rank), id);
         true
     }
 

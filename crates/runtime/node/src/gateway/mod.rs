@@ -24,7 +24,7 @@ use reopenings::Reopenings;
 use turns::Turns;
 
 use crate::api::CLIENT_LEFT;
-use crate::caller::{Account, Caller, OneKey, Owner, Reachability, RpcId, Target, WhenHeld, Work};
+use crate::caller::{Account, Caller, OneKey, Owner, Rank, Reachability, RpcId, Target, WhenHeld, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::prefetch::{Group, prefetch};
@@ -83,6 +83,8 @@ struct Task {
     /// The bytes that the task has been charged, and the first key that it went to.
     memory: usize,
     account: Option<Account>,
+    /// `None` until it meets a queue.
+    rank: Option<Rank>,
     /// Whether an earlier step has sent a write.
     wrote: bool,
     /// How many keys the step merges into, and whether an earlier step may have stored something.
@@ -228,6 +230,7 @@ impl Gateway {
             deadline: env.now + (limit - waited),
             memory: 0,
             account: None,
+            rank: None,
             wrote: false,
             keys_merged: 0,
             has_stored: false,
@@ -356,7 +359,7 @@ impl Gateway {
             task.waits = waits;
         } else if let Some(one) = OneKey::of(env, &op)
             && (!writes || task.wrote || task.reachability(env, caller, [one.target()]) == Reachability::Yes)
-            && let Some(rpc) = caller.begin_row(env, id, &one, when_held)
+            && let Some(rpc) = caller.begin_row(env, id, &mut task.rank, &one, when_held)
         {
             task.account = task.account.or(Some(one.account));
             self.scratch.recycle(op);
@@ -384,7 +387,8 @@ impl Gateway {
         writes: bool,
     ) {
         work.reduce_with(task.code.flow().and_then(Coroutine::reducer));
-        work.follows_a_write = task.wrote;
+        task.rank = task.rank.or_else(|| caller.draw_rank_if_queued(env, id, &work));
+        (work.follows_a_write, work.rank) = (task.wrote, task.rank);
         task.account = task.account.or(work.account());
         let reachability = if writes && (!task.wrote || task.time.is_some()) {
             task.reachability(env, caller, work.targets())
