@@ -16,4 +16,4 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [routing by key](routing.md) · [the client for calls](call-client.md) · [calls over HTTP/2](calls-over-http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [surges at the edge](surges-at-the-edge.md) · [clients' sockets](client-sockets.md) · [a gateway's roofline, and its send thread](send-thread.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) · [cold keys](cold-keys.md) · [the cache](cache.md) · [the cost of the store and the log](store-costs.md) · [the slow seconds of a long run](slow-seconds.md) · [why backlogs lasted](backlogs.md) · [power cuts](power-cuts.md) · [consent to clear text](clear-text.md) · [output and signals](output-and-signals.md) · [host names](host-names.md) · [proxies and certificates](proxies.md) · [web pages](origins.md) · [the last reported scripts and leads](reported-leads.md) |
 | At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [before hubs](before-hubs.md) · [hubs](hubs.md) · [slowness adds no traffic](slowness-adds-no-traffic.md) · [fewer packets](packets.md) · [resends](resends.md) · [the collapse on 30 machines](admitting-workflows.md) · [copies for a slow shard](copies-for-a-slow-shard.md) · [real machines](real-machines.md) |
 | Bugs | [One file for each](bugs/README.md): how it showed, its cause, its fix and its test · [the documents' caveats, judged](caveats.md) · [the known faults of 0.4.0, judged](known-faults.md) · [its documents' contradictions](contradictions.md) · [the fixes of 0.6.0](fixes-of-0.6.0.md) · [its known issues, judged](judging-known-issues.md) |
-| Testing | [The simulator](simulator.md) · [simulating the rewrites](simulating-rewrites.md) · [simulating overload](simulating-overload.md) · [random programs](random-programs.md) · [fuzzing](fuzzing.md) · [mutation testing](mutation.md) · [bugs found](bugs-found.md) · [changes to tests](test-changes.md) · [operators and clocks in it](sequels.md) · [crashing the disk code](crash-tests.md) · [bugs that no test was written for](planted.md) · [a recorder that stalls](stalled-recorder.md) · [following the manual](following-the-manual.md) · [shortening it](the-manual.md) · [a service's first weeks](first-weeks.md) · [testers](testers.md) · [those of 0.6.0's edits](testers-0.6.0-edits.md) · [of its recoveries](testers-0.6.0-recoveries.md) · [of its path of an add](testers-batches.md) · [of its new features](testers-features.md) · [and of both on real processes](testers-processes.md) · [a reading of the changes after them](testers-reading.md) · [epochs and the send thread, forced on](testers-epochs.md) · [the last reading](testers-last-reading.md) · [of splits and silent leaders](testers-splits-and-silence.md) · [the log of runs](runs.md) · [code that was tried](patches/README.md) · [tests that can fail](tests-that-can-fail.md) · [a faster CI, and quicker builds](faster-ci.md) |
+| Testing | [The simulator](simulator.md) · [simulating the rewrites](simulating-rewrites.md) · [simulating overload](simulating-overload.md) · [random programs](random-programs.md) · [fuzzing](fuzzing.md) · [mutation testing](mutation.md) · [bugs found](bugs-found.md) · [changes to tests](test-changes.md) · [operators and clocks in it](sequels.md) · [crashing the disk code](crash-tests.md) · [bugs that no test was written for](planted.md) · [a recorder that stalls](stalled-recorder.md) · [following the manual](following-the-manual.md) · [shortening it](the-manual.md) · [a service's first weeks](first-weeks.md) · [testers](testers.md) · [those of 0.6.0's edits](testers-0.6.0-edits.md) · [of its recoveries](testers-0.6.0-recoveries.md) · [of its path of an add](testers-batches.md) · [of its new features](testers-features.md) · [and of both on real processes](testers-processes.md) · [a reading of the changes after them](testers-reading.md) · [epochs and the send thread, forced on](testers-epochs.md) · [the last reading](testers-last-reading.md) · [of splits and silent leaders](testers-splits-and-silence.md) · [the last changes, under heavy load](testers-last-changes.md) · [the log of runs](runs.md) · [code that was tried](patches/README.md) · [tests that can fail](tests-that-can-fail.md) · [a faster CI, and quicker builds](faster-ci.md) |

@@ -2,6 +2,31 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The last changes, under heavy load
+[The tester's account](testers-last-changes.md) says what these try. **No history that was checked broke a promise.** The host's load was 15 to 230. Rates are in thousands a second, and attempts in millions.
+
+| Run | Commit | Offered, served | Attempts | Outcome |
+| --- | --- | --- | --- | --- |
+| Joint reads, with three faults, to try the rig | 3685d63a | 20, 20 | 0.3 | Held |
+| Joint reads, with 15 kills, pauses of 0.3 to 0.7 s, cuts and old disks | 3685d63a | 50, 49 | 3.8 | Held |
+| The same faults, over HTTP/1.1 | b3da1b98 | 90, about 20 | | **No verdict.** The generator was starved, and the tester's time limit ended it during its check |
+| The same, at a rate that the host could offer | b3da1b98 | 60, 53 | 5.0 | Held |
+| Every stock read of one item, which sells out, with six faults | b3da1b98 | 140, 62 | 7.2 | Held |
+| `slow-provider`, with five faults of the second tier | d551b99f | 50, 50 | 2.1 | Held |
+| A surge with four kills, over HTTP/2 | b3da1b98 | 150, about 80 | 4.1 | Held, but only 200 were refused |
+| The same over HTTP/1.1, on one core, with impatient clients | b3da1b98 | 75, 6 | 3.2 | Held, with 1,220,242 refused. It was overloaded throughout |
+| The same on two cores, with obedient clients | b3da1b98 | 120, about 23 | 3.1 | Held, with 354,011 refused. It refused none 14 s after the surge |
+| Two splits and two merges, with kills, to try the rig | 3685d63a | 12, 12 | 0.5 | Held |
+| The same | b3da1b98 | 70, 35 | 5.5 | Held. The generator was starved |
+| The same, with the kills in another order | d551b99f | 120, 120 | 7.3 | Held |
+| `upgrade/standard` from beb76120, and its second run | b3da1b98 | 50, 22 and 35 | 8.6 | Held. The generator was starved |
+| `upgrade/run cluster-file` from 65d851eb, seed 97200 | 3685d63a | | 0.04 | Held |
+| `diaries`, seed 97082, with `old_disk` and three merges | 3685d63a | | 0.05 | Held, with no operator |
+| **`rush`, seed 97014,** on 14 cores | b3da1b98 | | 0.1 | **Held,** narrowly: 801 payments were left after 66 s, of the 70 allowed |
+| `reconcile waits` and `set`, after a restore | 3685d63a | | | The first run failed, since the tester's script misread the file. The second held |
+| `--history` and `--rolled-back`, after 0.5.0 | 3685d63a | | | Held |
+| The 275 scripts of earlier bugs: 18 on 3685d63a, and the rest on | b3da1b98 | | | 263 were gone, **2 showed,** 9 could not tell, and one was cut short. [None was traced to the product](testers-last-changes.md#the-scripts-of-earlier-bugs) |
+
 ## The runs that this design had never had
 **`verify/check 96000`** ran in part on 65d851eb, by a checker who wrote none of the product. Of 43 runs, **41 held, `cells` was timed, and one was spoilt by its rig and held once that was mended.** No working cluster gave a wrong answer, in 2,885,796 attempts, and every seeded violation that had a place was found.
 Two ran at a time, on four cores of their own, but the disk was shared with builds and benchmarks. **That is not the last commit:** joint reads, queued rows, and changes to splits and to slow leaders came afterwards.
