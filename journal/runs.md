@@ -2,6 +2,17 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## CI, with joint reads and queued rows
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `.ci/run`, in a fresh clone, at a load of 120 to 230 | 3685d63a | **Failed** after 37 minutes: 3,351 of 3,368 passed. We ended 14 searches of the simulator, which were starved, and whose code had changed meanwhile. The other three are below |
+| `overload`, alone | d551b99f | **Failed** at seed 5 of `seats`, through [bug 92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice), which was then fixed |
+
+- The simulator's `trials` found [bug 2410](bugs/2410-deposed-leader-repeats-an-erased-answer.md), a wrong answer, which is fixed.
+- The real processes' `trials` did not reconcile its waits, as a restore now must.
+- `nodes_come_back_with_corrupt_disks` gives three emptied replicas 4 s to catch up, and then ends a peer of each for good. Two took 1.7 and 2.7 s. Stock's had its Raft log but not yet its lattices, so that shard had lost two replicas, and rightly answered no more reads.
+  At a third of that load the same build took 0.5 s, and passed. We put it down to the starved host, but did not trace those 4 s.
+
 ## The last changes, under heavy load
 [The tester's account](testers-last-changes.md) says what these try. **No history that was checked broke a promise.** The host's load was 15 to 230. Rates are in thousands a second, and attempts in millions.
 

@@ -1753,7 +1753,7 @@ See [those](testers-last-reading.md#what-was-fixed). No limit, seed or timing ha
 | `fixtures/check.py` | Its last `status` has `--json`, and must give the same warning there. For formats 24 and 25, so must `upgrade` |
 
 ## With the fixes after the reading of splits and silence
-See [those](testers-splits-and-silence.md#what-was-fixed). No second reader has judged these yet.
+See [those](testers-splits-and-silence.md#what-was-fixed).
 
 | Test | Change |
 | --- | --- |
@@ -1762,14 +1762,18 @@ See [those](testers-splits-and-silence.md#what-was-fixed). No second reader has 
 | `heirs_that_have_little_time_…` | It also asserts that the line counts as a backlog |
 | `the_lattices_of_the_newest_checkpoints_…` | It shares its setup with a new test |
 
+**A second reader:** the changes of this section and the one before are as strict, with one exception. A second of trouble may now move a group if a peer has time for it, which is the new rule's purpose. The late word's 600 ms still rules out the lease.
+
 ## With the fixes of joint reads
 | Test | Change | Why |
 | --- | --- | --- |
 | The simulator's oracle | The two steps of a joint read that needed a round meet at its leader's look | Stricter. They overlapped, and now do only if the network has copied the read |
 | `Bug::ReadShowsUnsynced` | It had grown to cover joint reads, which made it easier to catch. It is again planted in ordinary reads alone | The other half is `JointReadShowsUnsynced`, which `a_joint_read_shows_no_fact_before_…` plants. That test asserts all that it did |
-| `every_bug_planted_in_the_runtime_…` | It searches the pinned poll for `ReadShowsUnsynced`, and not Quillmart. **This needs a second reader** | It had not failed. But Quillmart's first catch was at seed 18,405 of 20,000, after half an hour of CPU, so any change of timing could lose it. The number of seeds and the condition are the same |
+| `every_bug_planted_in_the_runtime_…` | It searches the pinned poll for `ReadShowsUnsynced`, and not Quillmart. | It had not failed. But Quillmart's first catch was at seed 18,405 of 20,000, after half an hour of CPU, so any change of timing could lose it. The number of seeds and the condition are the same |
 | The same | It leaves out `JointReadShowsUnsynced` and `JointReadIgnoresRollback` | Both are new, and `protocols/joint_reads.rs` plants them |
 | `Bug::ForwarderResends` | It has grown: it also lifts a follower's bound, and keeps its copies | It is still one bug, and so easier to catch than it was. `slow_shards.rs` asserts the bound itself |
+
+**A second reader:** the search of the poll is as strict about the oracle, which must catch the same bug in as many seeds. It no longer shows that Quillmart's own seeds would.
 
 ## With ranks by key
 `a_surge_of_seats_starves_no_kind_of_request` is no longer expected to fail, since [92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice) is fixed. Its seeds and its limit are the same.
