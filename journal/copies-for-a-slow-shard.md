@@ -50,6 +50,8 @@ At 100 and 200 µs nothing was forwarded, at 260 and 320 the two hardly differed
 
 **So the model is chaotic, and harsher than the machines were.** In it the least grants of all callers together are up to a second of a replica's time, where on 30 machines they are probably a tenth. The test therefore asserts the bound and the recovery, and no rate.
 
+[On 30 machines](where-the-time-goes.md#with-bounded-copies), no replica then had over 3,352 RPCs in flight, and 9,185 checkouts were `unavailable` where 360,000 had been. With a zone cut off, shards still stalled, for another reason.
+
 ## What failed, and wrong guesses
 - **Keeping a leader's window small until it answers,** as a majority's is. Forty requests that a healthy leader could never answer then kept all new work from it, and a take gave up. Only copies may be held back.
 - **That a copy within the budget is sent.** Those over the budget keep their credits, and the timeout shrinks the window, so it queued behind them. No relay was found for 900 ms. Hence "outside the window" in rule 7.
@@ -67,4 +69,4 @@ They spent 3.3 packets and 460 µs on a request at 250,000 a second. This is ari
 Routing already gives each gateway one shard of Cart, so a busy node writes to about four links in each turn. At the longest interval, of 3 ms, 630 nodes then send 630 × 4 × 333 = 840,000 packets a second, whatever the rate. The run sent 835,000.
 Each gateway had 2.5 requests in a turn. The nodes took 355 µs a request, or about 105 for each packet with its wake-ups, and the tunnel most of the rest.
 
-So the cost is that of 21 loops on 8 cores. A longer interval would add to each of a checkout's 20 hops, which were already over their limit. The cure is the layout that `becalm cluster` chooses, with 9 nodes on such a machine.
+So the cost is that of 21 loops on 8 cores. A longer interval would add to each of a checkout's 20 hops, which were already over their limit. We expected the usual layout, with 9 nodes on each of 69 machines, to be cheaper. [It was not.](where-the-time-goes.md#what-failed-and-wrong-guesses)

@@ -218,3 +218,113 @@ Since those runs, [work for others is bounded, and copies for a silent leader ha
 2. Do over 600 nodes pass 250,000 a second in a flash sale, with 40 million carts, if each machine has only the nine nodes that suit it? That takes 69 machines.
 3. On 30 machines as they come, does a slow cell still collapse at 2,000,000 requests a second? If not, what do a power cut and a lost zone do? What is the highest rate that passes?
 4. Do twelve machines keep 80% of three machines' rate for each core?
+
+This is `3685d63a`, on machines as they came, in the default layout. Each row is one run, and its file has the commands. The limits are those for a slow network. **None of the 21 checked histories broke a promise.** One run, below, could not be checked.
+These hosts were busier than the last: in the runs on thirty they took 12 to 26% from the median machine, and up to 59%. So no latency here compares with an earlier one. Two of our own clusters often ran at once, on machines of their own.
+
+### Six machines, some of them slow
+C is the 480,000/s that six once passed. Hosts took over 20% from two or three of the six in each healthy run, and those missed the workload's limits themselves.
+
+| Run | Requests a second | p99, ms: view, add, stock read, checkout | The most that hosts took, % | Verdict |
+| --- | --- | --- | --- | --- |
+| [Healthy](../bench/results/six-at-240k.json) | 240,000 | 63, 93, 93, 725 | 36, 33 | |
+| [Row 1:](../bench/results/six-one-stutters.json) one stutters | 240,000 | 99, 142, 112, 498 | 42, 33 | **Miss:** views and adds take 1.58 and 1.53 times as long. Nothing failed |
+| [A flash sale](../bench/results/six-flash-at-240k.json) | 240,000 | 72, 105, 83, 426 | 43, 25 | |
+| [Row 4:](../bench/results/six-stutter-in-turn.json) each stutters in turn | 240,000 | 94, 125, 157, 811 | 39, 30 | Pass, at up to 1.9 times. 476 attempts were refused. Needless handovers were not judged, since hosts made real ones |
+| [A flash sale](../bench/results/six-grown-flash.json), on the six that grew below | 288,000 | 137, 195, 190, 770 | 33, 32 | |
+| [Row 5:](../bench/results/six-grown-zone-cut.json) a zone of those is cut off for 18 s | 288,000 | 1,212, 1,327, 1,229, 2,007 | 47, 27 | **Miss:** 956 requests had no answer. A survivor lost 47%, and the p99 was mostly over 1 s until the cut ended |
+| [Row 5,](../bench/results/six-zone-cut-short-of-disk.json) earlier, on the first six | 288,000 | 457, 975, 463, 782 | 36, 19 | **Miss:** the cut's first two seconds had p99s of 1.1 and 0.6 s. It was then 76 to 168 ms, until a survivor's small disk reached its margin |
+| [A cold start](../bench/results/six-cold-start.json) | 384,000 | 89, 123, 175, 827 | 46, 25 | **Miss:** 36,058 attempts were refused, nearly all in the first 3 s. The p99 was 68 ms in the sixth |
+| [Three grow to six](../bench/results/three-grow-to-six.json), with 10 million carts | 144,000 | 2,163, 2,015, 991, 2,572 | 48, 34 | **Miss:** 436,328 were refused, nearly all in two bursts of 3 and 4 s. It took 233 s, and its last two steps outlasted the load |
+
+### 621 nodes on 69 machines, and 270 on thirty
+Each machine has two replicas of each tier, four gateways and a hub. For the loads, the three middle columns are an add's p99 at the median generator, the 90% one and the worst. The thirty kept their data on their root disks.
+
+| Phase | Took | Limit | Half had finished | 90% | The last | Own code; kernel and packets; taken by the host; disk; idle (the median server, %) | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Starting 621 nodes, until a generator saw them healthy | 65 s | | 16 s | 21 s | 65 s | Not sampled | The last was the one that ran `init`. Not traced |
+| Storing 40 million carts | 66 s | | 52 s | 62 s | 66 s | Not added up | Not traced |
+| [A flash sale at 250,000/s](../bench/results/nodes-621-at-250k.json): **miss** | All were answered | | 79 ms | 159 ms | 196 ms | 12; 27; 15; 8; 34 | Slower machines. Six of ten generators passed. The worst cell lost 60%, 48% and 37% |
+| Starting 270 nodes, likewise | 20 s | | 16 s | 17 s | 20 s | Not sampled | No tail |
+| Storing 100 million carts | 122 s | 44 s | 84 s | 120 s | 122 s | 18; 18; 19; 1; 44 | Probably slower machines: 14 lost 20% or more |
+| [60,000/s](../bench/results/thirty-bounded-copies-at-60k.json): **miss,** by 20 ms in checkouts | All were answered | | 72 ms | 112 ms | 122 ms | 11; 24; 26; 3; 36 | Slower machines. Twenty lost 20% or more, and one cell 44%, 42% and 26% |
+| [200,000/s](../bench/results/thirty-bounded-copies-at-200k.json): **miss** | All but two were answered | | 75 ms | 186 ms | 449 ms | 12; 26; 25; 3; 35 | Slower machines. One cell lost 50%, 39% and 23% |
+| [500,000/s](../bench/results/thirty-bounded-copies-at-500k.json): **miss** | All were answered | | 124 ms | 344 ms | 379 ms | 17; 27; 17; 2; 36 | Slower machines. One cell lost 45%, 39% and 19% |
+| [2,000,000/s](../bench/results/thirty-bounded-copies-at-2000k.json): **miss** | 1,975,000/s were answered | 7,000,000/s | 446 ms | No answer | No answer | 28; 29; 16; 1; 23 | Slower machines. Two cells each had two that lost 35% or more |
+| [That in a flash sale, with a power cut and a zone cut off](../bench/results/thirty-bounded-copies-faults.json): **miss** | 1,839,000/s were answered | | 573 ms | No answer | No answer | 30; 28; 12; 1; 26 | Waiting for others: some shards of Stock committed only a few long entries a second |
+
+| One request, ms | Limit | 621 nodes at 250,000/s: typical | The slowest 1% | 270 at 60,000/s: typical | The slowest 1% | At 500,000/s: typical | The slowest 1% | At 2,000,000/s: typical | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| View | 4 | 14 | 111 | 15 | 63 | 24 | 203 | 69 | No answer |
+| Add | 7 | 21 | 136 | 24 | 88 | 37 | 248 | 100 | No answer |
+| Stock read | | 16 | 110 | 17 | 77 | 28 | 198 | 110 | No answer |
+| Checkout, less the provider | 25 | 133 | 451 | 147 | 420 | 247 | 774 | 864 | No answer |
+
+| µs for each answered request | 621 nodes at 250,000/s | 270 at 60,000/s | At 200,000/s | At 500,000/s | At 2,000,000/s |
+| --- | --- | --- | --- | --- | --- |
+| Loops of Cart; of Checkout with Stock | 102; 126 | 185; 215 | 57; 70 | 28; 35 | 10; 13 |
+| Gateways' loops, and hubs | 176 | 309 | 101 | 44 | 16 |
+| The tunnel, and other programs | 150 | 266 | 88 | 40 | 11 |
+| Logs, checkpoints, compactions and fetches | 68 | 161 | 46 | 18 | 5 |
+| Calls | 4 | 6 | 4 | 3 | 1 |
+| All, against a limit of 34 | 626 | 1,142 | 366 | 167 | 56 |
+| Packets that the median machine sent each second | 33,000 | 24,000 | 39,000 | 48,000 | 98,000 |
+
+**No shard was swamped by copies.** These are from the 30th to the 50th second at 2,000,000/s, but for the checkouts, which are the minute's. The machines differ, and this time no cell had three that lost 20%.
+
+| | `61d550f4` | Now |
+| --- | --- | --- |
+| Checkouts confirmed; `unavailable` | 2,899,000; 360,000 | 3,434,000; **9,185** |
+| Resends a request | 0.28 | 0.08 |
+| The most messages that a replica of Stock sent in a second | 370,000 | 106,000 |
+| The most RPCs that one had in flight | 140,000 | 3,352 |
+
+The share of checkouts that were `unavailable` is 0.24%, which is still over the 0.1% allowed.
+
+### Why checkouts still collapse when a zone is lost
+With a zone cut off at that rate, confirmations fell from 45,000 a second to 15,000, and **were still there 20 s after it was back.** 344,000 checkouts were `unavailable`, and a third had no answer. These are from 20 s that include most of the cut.
+
+| A replica of Checkout with Stock | Two busy ones | The six that were not cut off, of three stalled shards |
+| --- | --- | --- |
+| Log batches a second | 115 and 117 | **2 to 5** |
+| Bytes in each | About 83,000 | **750,000 to 1,300,000** |
+| Bytes logged a second | 9 to 10 million | 1.3 to 5 million |
+| Cores that it used | 0.7 | 0.2 to 0.5 |
+| Its grant, of 4,096 | 191 and 84 | Mostly whole |
+| TCP's round trip, ms | 15 and 18 | 25 to 140 |
+
+So those shards were idle, and waited for their own logs. The rest is from reading the code, and **has not been reproduced.**
+
+1. A leader has two entries in flight, so after one slow commit the next entry is large. It is closed only at 4 MiB.
+2. An append of over 512 KiB is a long message. Those go one at a time for all of a shard's groups, each from a window of 128 KiB, and a window counts only what arrived in the last 0.2 s.
+3. So an entry of 1 MB takes four round trips or more, and the next grows as large meanwhile. The grant stays whole, since the loop rests.
+
+The earlier collapse also had two log batches a second. It may have had this cause beneath its copies.
+
+### Twelve machines against three
+These ran side by side, for 20 s after 10 s, with a million carts for each machine.
+
+| Machines | Requests a second, and for each machine | Verdict | p99, ms: view, add, stock read, checkout | µs a request | The most that hosts took, % |
+| --- | --- | --- | --- | --- | --- |
+| 3 | [150,000; 50,000](../bench/results/three-at-150k.json) | Pass | 51, 62, 78, 228 | 74 | 6, 5 |
+| 3 | [195,000; 65,000](../bench/results/three-at-195k.json) | Miss | 56, 83, 161, 1,098 | 58 | 28, 15 |
+| 3 | [240,000; 80,000](../bench/results/three-at-240k.json) | Miss | 74, 106, 102, 461 | 50 | 24, 11 |
+| 12 | [300,000; 25,000](../bench/results/twelve-at-300k.json) | Miss | 148, 187, 157, 643 | 105 | 59, 44 |
+| 12 | [600,000; 50,000](../bench/results/twelve-at-600k.json) | Miss | 132, 168, 140, 494 | 63 | 60, 52 |
+| 12 | [960,000; 80,000](../bench/results/twelve-at-960k.json) | Miss | 317, 352, 262, 799 | 45 | 53, 41 |
+
+**The target of 80% is missed,** since twelve passed no rate. They answered every request at each, and at the same rate for each machine used no more CPU than three did. Again only the run in which no host took 20% passed.
+
+### What failed, and wrong guesses
+- **The first growth is void, and its history was not checked.** Ten million carts took half of the 8 GiB disks. `scale` waited for room, the disks then reached their margin, and the generators could not finish.
+- A second attempt hung in its start, probably since the first `scale` was still running, which `step stop` does not end.
+- **That nine nodes on a machine would make 600 nodes cheap.** A request cost 626 µs and 3.9 packets, against 460 and 3.3 with 21 on each. A node that is less busy batches less.
+- **That a low rate must pass.** At 60,000/s the thirty still used over a third of their cores, and hosts took more from them than at 2,000,000/s.
+- The target's five minutes at 2,000,000/s were not run, since one minute missed.
+
+### What stands in the way
+| Finding | So |
+| --- | --- |
+| A shard whose entries have grown over 512 KiB may never get back to short ones | Reproduce it with a round trip of 100 ms. Then close entries below that size and keep more in flight, or let long appends follow each other at the link's pace |
+| No rate passes while cells have two machines that lose a third or more | Shards would have to leave slow machines, or the machines must have their cores to themselves |
+| A thirtieth of the rate takes three fifths of the CPU | The cost is for each wake-up. A quiet node on a slow network could wait as a busy one does, which would add little to a round trip of 10 ms |
