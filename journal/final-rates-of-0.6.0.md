@@ -85,3 +85,42 @@ That host also played `scorecard.py --rate 479520 --seconds 12`, on `65d851eb` w
 | Quieter splits | 10, with 2 million carts | 3,981, 3,080, 3,850, 3,162 | | Miss. The splits refused nothing, and the merges 695,659 attempts; 705,770 in all |
 
 Row 5 did not start, since the machine lacked nftables.
+
+## Runs of full length on a busy host
+These are `3685d63a`, which has all four changes, Redis 8 from conda-forge, and `beb76120` with its defaults. Short runs lasted 10 s after 4, with 500,000 carts. Full ones are `bench/compare.py`, for 60 s after 30 with a million.
+After a full run missed, that system's next was 10,000/s slower.
+
+| | Length | Rate | Verdict | p99s | µs | Stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0 | Short | 200,000 | miss | 107, 117, 114, 266 | 37.0 | 20 |
+| Redis | Short | 170,000 | pass | 16.9, 16.3, 16.6, 43 | 35.5 | 0 |
+| Redis | Short | 180,000 | miss | 17.8, 17.3, 20.1, 50 | 34.2 | 0 |
+| `beb76120` | Short | 145,000 | pass | 6.2, 9.9, 8.4, 39 | 43.7 | 0 |
+| `beb76120` | Short | 155,000 | miss | 30, 36, 34, 61 | 46.0 | 1 |
+| 0.6.0 | Full | 190,000 | miss | 15.9, 24.3, 20.7, 115 | 37.7 | 16 |
+| Redis | Full | 170,000 | miss | 22.9, 22.1, 22.7, 61 | 37.0 | 2 |
+| `beb76120` | Full | 145,000 | pass | 12.7, 20.0, 15.0, 70 | 45.4 | 9 |
+| 0.6.0 | Full | 180,000 | miss | 13.4, 21.9, 16.4, 101 | 37.1 | 12 |
+| Redis | Full | 160,000 | miss | 19.7, 19.3, 23.4, 57 | 38.2 | 5 |
+| `beb76120` | Full | 145,000 | pass | 12.9, 19.6, 17.3, 59 | 45.6 | 3 |
+| 0.6.0 | Full | 170,000 | pass | 8.5, 13.8, 10.6, 75 | 39.2 | 1 |
+| Redis | Full | 150,000 | pass | 17.2, 16.6, 19.6, 48 | 39.5 | 1 |
+| `beb76120` | Full | 145,000 | miss | 54, 63, 60, 148 | 47.4 | 1 |
+| 0.6.0 | Full | 170,000 | pass | 7.5, 12.2, 9.2, 67 | 37.5 | 0 |
+| Redis | Full | 150,000 | pass | 17.0, 16.5, 20.0, 49 | 40.0 | 2 |
+| `beb76120` | Full | 135,000 | pass | 6.4, 10.2, 8.5, 40 | 46.8 | 1 |
+
+Time ran out before the third runs. The same host then had `--http2 24 --threads 12`. Short runs lasted 8 s after 4 with 900,000 carts, and full ones had 1.5 million.
+
+| | Length | Rate | Verdict | p99s | µs | Stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0 | Short | 310,000 | pass | 7.1, 11.6, 8.2, 63 | 17.7 | 0 |
+| | Short | 340,000 | pass | 8.1, 13.1, 9.7, 73 | 16.6 | 0 |
+| | Short | 370,000 | miss, and its stored carts ran out | 17.3, 27.8, 17.8, 112 | 17.9 | 0 |
+| With three gateways | Short | 370,000 | miss | 14.5, 22.9, 14.4, 91 | 17.5 | 0 |
+| Redis | Short | 270,000 | miss | 124, 124, 150, 268 | 20.7 | 1 |
+| 0.6.0 | Full | 330,000 | miss | 41, 63, 41, 216 | 20.4 | 1 |
+| | Full | 310,000 | pass | 11.6, 19.2, 13.2, 92 | 19.8 | 1 |
+| | Full | 310,000 | miss | 24, 39, 44, 223 | 21.1 | 1 |
+
+**Short runs flatter HTTP/2 by about 3 µs a request.** Carts take 5 µs in them, and 6.4 to 6.8 at full length, when there is more to checkpoint and compact.
