@@ -2,7 +2,7 @@
 
 ## The problem
 [The last claim](rates-of-0.6.0.md) was 160,000 requests a second, which was not the ceiling, and no other traffic had been compared with `beb76120`. Since then came [cures for backlogs](backlogs.md), [joint reads](joint-reads.md), [quicker verdicts](avoiding-sooner.md) and [quieter splits](unnoticed-splits.md).
-No history below broke a promise.
+**8 cores pass 170,000 requests a second in three runs of three. Of fifteen rows of the scorecard, five pass one short run.** No history below broke a promise.
 
 Each section had a fresh virtual machine with 32 cores of an AMD EPYC (family 25) and a real disk, which ran nothing else. 60 GiB were written and freed first. Its host had other tenants, so compare only within a section.
 *Stolen* is the seconds that the host took from the 32 virtual CPUs during a run, by `/proc/stat`. P99s are in ms, of views, adds, stock reads and checkouts. No run is left out.
@@ -35,7 +35,7 @@ These are `65d851eb` and `beb76120`, for 9 s after 4. `perf` sampled 3 s of each
 | | `beb76120` | 80,000 | miss | 15, 25, 18, 81 | 78.4 | 68 |
 
 The host was starved from the second run of `cold` on, so only `big` ranks the two. The profiles of `65d851eb` gave these shares of the service's samples:
-- **`big`:** storage threads take 51%, in `partition_point` (5.1), `memcmp` (5.1), `Generation::locate` (4.3), `SmallVec::extend` (4.0), `memmove` (4.0), `Item::splice` (2.7) and `Repair::changed` (2.3). The threads that hold them are the carts', so these are the large values' rows, and not the checkouts.
+- **`big`:** storage threads take 51%, in `partition_point` (5.1), `memcmp` (5.1), `Generation::locate` (4.3), `SmallVec::extend` (4.0), `memmove` (4.0), `Item::splice` (2.7) and `Repair::changed` (2.3). The threads that hold them are the carts', so these are the large values' rows, and not the checkouts, as we first guessed. The 3 s held almost none of the second tier, which took 92 µs a request over the run.
 - **`cold`:** compaction takes 17% and checkpoints 4. The carts' threads take 25, of which 10 are in the kernel, mostly reading the page cache.
 - **`hot`:** the second tier takes 42%, and logs 11. Only `memmove` (4.0) is over 2%. Carts cost 68 µs a checkout, against 32 in `beb76120`, whose overload may flatter it.
 - **`shared` and `slow-provider`:** gateways take 45%, two thirds of it in the kernel, with no function over 3%.
@@ -124,3 +124,63 @@ Time ran out before the third runs. The same host then had `--http2 24 --threads
 | | Full | 310,000 | miss | 24, 39, 44, 223 | 21.1 | 1 |
 
 **Short runs flatter HTTP/2 by about 3 µs a request.** Carts take 5 µs in them, and 6.4 to 6.8 at full length, when there is more to checkpoint and compact.
+
+## The claim
+These are of `4866dff2`, the final code, on another host, with `bench/compare.py` for 60 s after 30.
+
+| | Rate | Verdict | p99s | µs | Stolen |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 180,000 | miss | 57, 67, 62, 177 | 39.9 | 7 |
+| Redis | 160,000 | miss | 20.4, 19.7, 22.7, 56 | 40.1 | 1 |
+| 0.6.0 | 170,000 | **pass** | 7.4, 12.0, 9.2, 68 | 38.5 | 1 |
+| Redis | 150,000 | pass | 12.9, 12.5, 14.0, 35 | 38.3 | 1 |
+| 0.6.0 | 170,000 | **pass** | 9.7, 15.6, 12.2, 79 | 39.7 | 1 |
+| Redis | 150,000 | pass | 14.5, 14.2, 15.8, 40 | 39.5 | 1 |
+| 0.6.0 | 170,000 | **pass** | 6.7, 10.9, 8.1, 61 | 37.3 | 0 |
+
+- **The ratio to Redis is about 1.13, where the aim was 1.4.** It rests on steps of 10,000/s. Redis had time for only two runs on each host, and its misses at 160,000 were narrow.
+- **Every full run above 170,000 lost 7 s or more to its host,** so the ceiling on a quiet one is not known.
+- Of the 38.5 µs in our first pass, gateways took 20.6, the second tier 9.8 and carts 8.1.
+
+## The scorecard
+The same host and commit played each row once, with `scorecard.py --rate 479520 --haproxy-rate 19735 --seconds 12`. Those are [the earlier peaks](rates-of-0.6.0.md#the-scorecard), and were not searched for again. No row lost over 3 s to the host.
+
+| Row | Healthy | With the fault | Verdict, and what the seconds show |
+| --- | --- | --- | --- |
+| 1 | 6, 11, 6, 55 | 7, 13, 8, 67 | Pass. The replicas were judged after 0.7 and 1.1 s |
+| 2, busy loops | 7, 11, 7, 58 | 10, 16, 11, 75 | **Miss:** views and stock reads are just over 1.5 times. The carts' replica was judged only after 9 s |
+| 2, slow syncs | 7, 11, 7, 59 | 8, 15, 10, 85 | Pass |
+| 2, slow links | 7, 12, 7, 59 | 8, 15, 10, 77 | Pass |
+| 3 | | 90, 92, 120, 506 | **Miss,** and worse than the earlier 107 and 322. Verdicts on one machine still came and went twice |
+| 4 | 7, 11, 7, 58 | 10, 19, 27, 122 | **Miss:** one or two seconds of 28 to 40 ms at each turn |
+| 5 | 7, 12, 7, 58 | The longest: 309, 315, 494, 1,204 | **Miss:** the longest are within their limits, but two seconds after the healing had up to 24 and 168 ms, where 22 and 116 are allowed. 4,683 attempts had no answer |
+| 6 | | 39, 54, 52, 171 | Pass |
+| 7 | | Over 1% had no answer | **Miss:** 85,132 attempts were refused and 71,480 had no answer, from the first second to the last |
+| 8 | | 0.97 of the peak or more was answered, and 0.8% abandoned | **Miss:** the fourth second after it had 188 ms |
+| 9 | | 811, 827, 745, 844 | **Miss:** the p99 was 4.8 s two seconds after the stop, and still 0.5 s twenty seconds later |
+| 10, with 2 million carts | | Over 1% had no answer | **Miss:** 702,436 attempts were refused and 140,941 had no answer. The splits refused 1,137, and the merges the rest. Growing ended at 32 s, and shrinking at 92 |
+| 1, through HAProxy | 10, 14, 9, 31 | 12, 16, 14, 37 | **Miss:** stock reads are just over 1.5 times |
+| 5, through HAProxy | 13, 17, 12, 39 | The longest: 260, 266, 362, 379 | Pass |
+| 8, through HAProxy | | 2.2 times the peak was answered, and 0.4% abandoned | **Miss:** three later seconds had up to 24 ms |
+
+No healthy run said that a replica lags. Row 8 shows that the peak through HAProxy is set by latency, far below what its machines can answer.
+
+## Other traffic, and builds
+The same host and commit then ran these, for 10 s after 4, with 400,000 carts. Nothing was stolen.
+
+| Traffic | Commit | Rate | Verdict | p99s | µs |
+| --- | --- | --- | --- | --- | --- |
+| `checkouts` | `4866dff2` | 16,000 | miss | Checkouts: 212 | 309 |
+| `hot` | `4866dff2` | 16,000 | pass | 98 | 277 |
+| | | 19,000 | miss | 1,671 | 297 |
+| | `beb76120` | 13,000 | miss | No answer | 274 |
+| `flash` | `4866dff2` | 165,000 | pass | 5.7, 9.2, 7.4, 54 | 35.8 |
+| | | 190,000 | pass, but its stored carts ran out | 6.6, 10.5, 8.4, 60 | 33.4 |
+
+`bench/builds.py` ran once for each commit, at the same time, on separate sets of 8 cores. The first `up` took 91 s, against 150 for `beb76120`. An edit took 6.1 s, against 5.9.
+
+There was no time for `bench/examples.py`, for the other traffic on the final code, or for three runs of any row of the scorecard.
+
+## Wrong guesses
+- **That 200,000/s would hold at full length.** It passed for 15 s on a quiet host, at 34 µs a request. Full runs cost 37 to 40 µs, and 180,000 missed on both hosts.
+- **That one host would have time for every claim.** Starting each system at its best short rate spent four of twelve full runs on rates that were too high, and left every count one short.
