@@ -2,11 +2,140 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The whole check, on the last code of 0.6.0
+**`verify/check 97000 18`** ran on 4866dff2, whose author had not written the check. **Of 103 runs, 99 held, two were timed and two broken. None had a wrong answer,** in over 8.8 million attempts.
+It had the machine to itself, took 24 minutes, and still reached a load of 130. `rush`, `surges`, and the upgrades and the restore from beb76120 held.
+
+The four were then played again with the same seeds, beside only two builds at idle priority, to tell starvation from the product. **Three did not hold, so their cause is not starvation.** None is traced or fixed.
+
+| Run | In the check | Again |
+| --- | --- | --- |
+| `four-shards` | Timed: 4 adds took up to 1.6 s while replicas reached the gateways but not each other | Timed: 18 writes were late in that scene, and some got 504. Four shards use coordinators, so we suspect [their new budget](copies-for-a-slow-shard.md). The run last held before batches |
+| `recuts-stuck` | Timed: 155 requests took up to 1.5 s during a recut | Timed: 56 writes, and some got 504. It held on 65d851eb with another seed, and was timed on an earlier commit |
+| `large-carts` | Broken: its racing adds left 1,919 lines, and the scene needs over 2,000 to test its case | The same, with 1,958 |
+| `large-carts-five` | Broken in the same way, with 8,353 late requests while its recorder stalled for up to 6.8 s | Held |
+
+```text
+clocks-leaders         seed 97000    407 s  held         attempts: 196524
+clocks-followers       seed 97001    351 s  held         attempts: 171469
+clocks-groups          seed 97002    412 s  held         attempts: 192713
+hubs                   seed 97003    405 s  held         attempts: 198870
+stuck-payments         seed 97004    412 s  held         attempts: 199538
+deck                   seed 97005    297 s  held         attempts: 151165
+four-shards            seed 97006    317 s  TIMED        attempts: 183723; 4 adds-go-on; own scheduling delay: worst 1.26 s; slowest fsync beside the nodes: 0.07 s
+five-replicas          seed 97007    304 s  held         attempts: 155753
+fronts                 seed 97008    284 s  held         attempts: 155769
+tls                    seed 97009    307 s  held         attempts: 175281
+courtesy               seed 97010    345 s  held         attempts: 192993
+courtesy-fronts        seed 97011    220 s  held         attempts: 103806
+outages                seed 97012    221 s  held         attempts: 152789
+dead-shards            seed 97013    312 s  held         attempts: 276493
+rush                   seed 97014    188 s  held         attempts: 101006
+sick-disks             seed 97015    188 s  held         attempts: 85328
+idle-disks             seed 97016     82 s  held         attempts: 50830
+upgrades               seed 97017    268 s  held         attempts: 135677
+volumes                seed 97018    117 s  held         attempts: 51022
+hostile                seed 97019    159 s  held         attempts: 73911
+overload               seed 97020    249 s  held         attempts: 141629
+busy-gateway           seed 97021     85 s  held         attempts: 36496
+passes                 seed 97022    147 s  held         attempts: 69713
+full-disks             seed 97023    128 s  held         attempts: 59533
+large-carts            seed 97024    189 s  BROKEN       attempts: 124637; 1 troubles, the first: not so: racing adds leave a cart with over twice its limit: [1919, 1312] lines; own scheduling delay: worst 2.20 s; slowest fsync beside the nodes: 0.09 s
+large-carts-five       seed 97025    207 s  BROKEN       attempts: 134023; 8353 adds-go-on; 1 troubles, the first: not so: racing adds leave a cart with over twice its limit: [1569, 1792] lines; own scheduling delay: worst 6.84 s; slowest fsync beside the nodes: 0.64 s
+recovery               seed 97026    133 s  held         attempts: 67070
+recovery-groups        seed 97027    106 s  held         attempts: 46773
+recovery-five          seed 97028    112 s  held         attempts: 56670
+stale-checkouts        seed 97029    119 s  held         attempts: 68596
+stale-checkouts-groups seed 97030    105 s  held         attempts: 62093
+stale-survivors        seed 97031    122 s  held         attempts: 73444
+checkpoints            seed 97032    138 s  held         attempts: 66371
+aftermath              seed 97033     90 s  held         attempts: 36530
+new-provider           seed 97034     86 s  held         attempts: 49108
+backups                seed 97035    138 s  held         attempts: 65195
+bare-mounts            seed 97036     51 s  held         attempts: 11817
+throng                 seed 97037     63 s  held         attempts: 21478
+strangers              seed 97038     56 s  held         attempts: 20930
+strangers-tls          seed 97039     56 s  held         attempts: 18424
+pages                  seed 97040     94 s  held         attempts: 33332
+sluices                seed 97041    156 s  held         attempts: 33002
+auction                seed 97042     74 s  held         attempts: 22145
+chat                   seed 97043     84 s  held         attempts: 33742
+ledger                 seed 97044     95 s  held         attempts: 34284
+poll                   seed 97045     75 s  held         attempts: 46323
+reach                  seed 97046     74 s  held         attempts: 37431
+seats                  seed 97047     84 s  held         attempts: 41088
+basket                 seed 97048     72 s  held         attempts: 27623
+roads                  seed 97049     75 s  held         attempts: 34816
+language               seed 97050      2 s  held         attempts: 69
+cut-link               seed 97051    107 s  held         attempts: 40726
+stale-commands         seed 97052    302 s  held         attempts: 266295
+stale-commands-groups  seed 97053    326 s  held         attempts: 287275
+second-payments        seed 97054    222 s  held         attempts: 188704
+second-payments-groups seed 97055    219 s  held         attempts: 195591
+silent-leaders         seed 97056    163 s  held         attempts: 73451
+surges                 seed 97057    151 s  held         attempts: 74819
+backup-payments        seed 97058    162 s  held         attempts: 140547
+backup-payments-groups seed 97059    161 s  held         attempts: 136146
+busy-carts             seed 97060     71 s  held         attempts: 28478
+old-release-up         seed 97061     99 s  held         attempts: 43146
+old-release-file       seed 97062    100 s  held         attempts: 41879
+tiers                  seed 97063    302 s  held         attempts: 192189
+tiers-groups           seed 97064    275 s  held         attempts: 141404
+tiers-fronts           seed 97065    290 s  held         attempts: 151809
+tiers-reconciled       seed 97066     91 s  held         attempts: 54005
+tiers-reconciled-groups seed 97067     98 s  held         attempts: 49744
+reconciled             seed 97068    101 s  held         attempts: 52152
+doubts                 seed 97069    156 s  held         attempts: 85661
+accounts               seed 97070     94 s  held         attempts: 39117
+just-filled            seed 97071     60 s  held         attempts: 27988
+copied-anchors         seed 97072     73 s  held         attempts: 23817
+admin-tls              seed 97073     40 s  held         attempts: 6243
+recuts-before          seed 97074    260 s  held         attempts: 123769
+recuts-after           seed 97075    205 s  held         attempts: 97332
+recuts-separate        seed 97076    437 s  held         attempts: 206836
+recuts-stuck           seed 97077    140 s  TIMED        attempts: 64755; 155 adds-go-on; own scheduling delay: worst 0.31 s; slowest fsync beside the nodes: 0.04 s
+lifetimes              seed 97078    229 s  held
+tiers-overload         seed 97079    343 s  held         attempts: 208654
+pads                   seed 97080    174 s  held         attempts: 41640
+pads-recuts            seed 97081    181 s  held         attempts: 50312
+diaries                seed 97082    147 s  held         attempts: 48568
+cells                  seed 97083    193 s  held         attempts: 96184
+edits-and-backups      seed 97084    147 s  held         attempts: 73578
+stale-routes           seed 97085    143 s  held         attempts: 60052
+restores               seed 97086    202 s  held
+restores-machines      seed 97087    201 s  held
+drills                 seed 97088    219 s  held
+parcels                seed 97089    146 s  held         attempts: 55812
+parcels-recuts         seed 97090    188 s  held         attempts: 79677
+reordered-merge        seed 97091     74 s  held         attempts: 36211
+power-cuts             seed 97092    127 s  held         attempts: 61075
+two-tiers              seed 97093    325 s  held         attempts: 198496
+two-tiers-recuts       seed 97094    346 s  held         attempts: 168867
+two-tiers-machines     seed 97095     74 s  held         attempts: 25666
+trials                 seed 97096     86 s  held         attempts: 21497
+last-release-up        seed 97097    100 s  held         attempts: 40937
+last-release-file      seed 97098    106 s  held         attempts: 44338
+last-release-backup    seed 97099    180 s  held
+two-tiers-reconciled   seed 97100     80 s  held         attempts: 46062
+two-tiers-restores     seed 97101    210 s  held
+two-tiers-power-cuts   seed 97102    132 s  held         attempts: 61430
+```
+
+The second plays:
+
+```text
+recuts-stuck           seed 97077    126 s  TIMED        attempts: 61442; 56 adds-go-on; own scheduling delay: worst 0.10 s; slowest fsync beside the nodes: 0.01 s
+large-carts-five       seed 97025    133 s  held         attempts: 105848
+large-carts            seed 97024    149 s  BROKEN       attempts: 113407; 1 troubles, the first: not so: racing adds leave a cart with over twice its limit: [1958, 1795] lines; own scheduling delay: worst 1.11 s; slowest fsync beside the nodes: 0.05 s
+four-shards            seed 97006    281 s  TIMED        attempts: 175749; 18 adds-go-on; own scheduling delay: worst 0.11 s; slowest fsync beside the nodes: 0.01 s
+```
+
 ## CI, with joint reads and queued rows
 | Run | Commit | Outcome |
 | --- | --- | --- |
 | `.ci/run`, in a fresh clone, at a load of 120 to 230 | 3685d63a | **Failed** after 37 minutes: 3,351 of 3,368 passed. We ended 14 searches of the simulator, which were starved, and whose code had changed meanwhile. The other three are below |
 | `overload`, alone | d551b99f | **Failed** at seed 5 of `seats`, through [bug 92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice), which was then fixed |
+| `.ci/run`, in a fresh clone | 4866dff2 | **Passed** in 1,405 s, with all 3,390 tests. A release build ran beside it for four minutes. Later commits change only documents and results |
 
 - The simulator's `trials` found [bug 2410](bugs/2410-deposed-leader-repeats-an-erased-answer.md), a wrong answer, which is fixed.
 - The real processes' `trials` did not reconcile its waits, as a restore now must.
