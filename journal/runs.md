@@ -3,7 +3,7 @@
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
 ## The whole check, on the last code of 0.6.0
-**`verify/check 97000 18`** ran on 4866dff2, whose author had not written the check. **Of 103 runs, 99 held, two were timed and two broken. None had a wrong answer,** in over 8.8 million attempts.
+**`verify/check 97000 18`** ran on 4866dff2. Its author wrote none of the product. **Of 103 runs, 99 held, two were timed and two broken. None had a wrong answer,** in over 8.8 million attempts.
 It had the machine to itself, took 24 minutes, and still reached a load of 130. `rush`, `surges`, and the upgrades and the restore from beb76120 held.
 
 The four were then played again with the same seeds, beside only two builds at idle priority, to tell starvation from the product. **Three did not hold, so their cause is not starvation.** None is traced or fixed.
@@ -136,6 +136,7 @@ four-shards            seed 97006    281 s  TIMED        attempts: 175749; 18 ad
 | `.ci/run`, in a fresh clone, at a load of 120 to 230 | 3685d63a | **Failed** after 37 minutes: 3,351 of 3,368 passed. We ended 14 searches of the simulator, which were starved, and whose code had changed meanwhile. The other three are below |
 | `overload`, alone | d551b99f | **Failed** at seed 5 of `seats`, through [bug 92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice), which was then fixed |
 | `.ci/run`, in a fresh clone | 4866dff2 | **Passed** in 1,405 s, with all 3,390 tests. A release build ran beside it for four minutes. Later commits change only documents and results |
+| The README's first command in a fresh clone, and `cargo install --git` with `becalm new --example quillmart` elsewhere, each with an empty cache of builds | 1182d509 | Both served an add, a checkout and a stock read |
 
 - The simulator's `trials` found [bug 2410](bugs/2410-deposed-leader-repeats-an-erased-answer.md), a wrong answer, which is fixed.
 - The real processes' `trials` did not reconcile its waits, as a restore now must.
