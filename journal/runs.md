@@ -137,6 +137,7 @@ four-shards            seed 97006    281 s  TIMED        attempts: 175749; 18 ad
 | `overload`, alone | d551b99f | **Failed** at seed 5 of `seats`, through [bug 92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice), which was then fixed |
 | `.ci/run`, in a fresh clone | 4866dff2 | **Passed** in 1,405 s, with all 3,390 tests. A release build ran beside it for four minutes. Later commits change only documents and results |
 | The README's first command in a fresh clone, and `cargo install --git` with `becalm new --example quillmart` elsewhere, each with an empty cache of builds | 1182d509 | Both served an add, a checkout and a stock read |
+| The 17 scripts of the latest reported bugs and regressions, with the changelog's steps for scripts | 4866dff2 | All were gone |
 
 - The simulator's `trials` found [bug 2410](bugs/2410-deposed-leader-repeats-an-erased-answer.md), a wrong answer, which is fixed.
 - The real processes' `trials` did not reconcile its waits, as a restore now must.
