@@ -70,8 +70,37 @@ impl<'a> Copies<'a> {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             lock => lock.with_context(|| format!("cannot lock {}", folder.display()))?,
         };
-        let members = read_json(path)?.map_or_else(|| listed_by_0_5(&path.with_extension("restores")), Ok)?;
-        Ok(Some(Copies { cluster, path, members, _lock }))
+        let mut copies = Copies { cluster, path, members: read_json(path)?.unwrap_or_default(), _lock };
+        copies.follow_release_0_5()?;
+        Ok(Some(copies))
+    }
+
+    /// Takes in what release 0.5.0 has added to its own list since that was last read. It can run again at any time, after a restore.
+    fn follow_release_0_5(&mut self) -> Result<()> {
+        let [list, note] = ["restores", "restores-read"].map(|extension| self.path.with_extension(extension));
+        // That list has every copy, the oldest first.
+        let Some(listed) = read_json::<Vec<Listed>>(&list)? else { return Ok(()) };
+        let written = |path: &Path| fs::metadata(path).and_then(|it| it.modified()).ok();
+        let known = match read_json::<Vec<Listed>>(&note)? {
+            Some(known) if known == listed => return Ok(()),
+            Some(known) => known,
+            // Release 0.6.0 kept no note, and read that list before it first wrote its own.
+            None if written(self.path) >= written(&list) => listed.clone(),
+            None => Vec::new(),
+        };
+        let successor = |all: &[Listed]| all.iter().rposition(|it| it.has_taken_over);
+        let latest = |all: &[Listed]| successor(all).map(|at| all[at].restore.clone());
+        let is_a_takeover = latest(&listed).is_some() && latest(&listed) != latest(&known);
+        self.members.retain(|it| !(is_a_takeover && it.may_serve()));
+        for Listed { restore, folder, has_taken_over } in &listed[successor(&listed).unwrap_or(0)..] {
+            let is_new = known.iter().all(|it| it.restore != *restore);
+            if is_a_takeover || is_new && self.members.iter().all(|it| it.restore != *restore) {
+                let standing = if *has_taken_over { Standing::Resumed } else { Standing::Started };
+                self.add(Member { restore: restore.clone(), folder: folder.clone(), standing });
+            }
+        }
+        self.save()?;
+        save_json(&note, &listed)
     }
 
     /// Shows that this copy runs, for as long as the result lives.
@@ -152,18 +181,20 @@ impl<'a> Copies<'a> {
     }
 
     fn enter(&mut self, folder: PathBuf, standing: Standing) -> Result<()> {
-        let own = Member { restore: self.cluster.restore.clone(), folder, standing };
-        self.members.retain(|it| it.restore != own.restore);
-        for held in self.members.iter_mut().filter(|it| own.may_serve() && !it.may_serve()) {
-            held.standing = Standing::Held { missed_a_run: true };
-        }
-        self.members.push(own);
+        self.add(Member { restore: self.cluster.restore.clone(), folder, standing });
         self.save()
     }
 
+    fn add(&mut self, member: Member) {
+        self.members.retain(|it| it.restore != member.restore);
+        for held in self.members.iter_mut().filter(|it| member.may_serve() && !it.may_serve()) {
+            held.standing = Standing::Held { missed_a_run: true };
+        }
+        self.members.push(member);
+    }
+
     fn save(&self) -> Result<()> {
-        let saved = becalm_cluster::write_durably(self.path, &serde_json::to_vec(&self.members)?, 0o644);
-        saved.with_context(|| format!("cannot write {}", self.path.display()))
+        save_json(self.path, &self.members)
     }
 
     fn own(&self) -> Option<&Member> {
@@ -206,23 +237,18 @@ impl Member {
     }
 }
 
-/// Release 0.5.0 listed every copy, oldest first. It could not tell a held one from one that was resumed with the waiver.
-fn listed_by_0_5(path: &Path) -> Result<Vec<Member>> {
-    #[derive(Default, Deserialize)]
-    #[serde(default)]
-    struct Listed {
-        restore: Option<String>,
-        folder: PathBuf,
-        has_taken_over: bool,
-    }
-    let all: Vec<Listed> = read_json(path)?.unwrap_or_default();
-    let replaced = all.iter().rposition(|it| it.has_taken_over).unwrap_or(0);
-    let member = |Listed { restore, folder, has_taken_over }| Member {
-        restore,
-        folder,
-        standing: if has_taken_over { Standing::Resumed } else { Standing::Started },
-    };
-    Ok(all.into_iter().skip(replaced).map(member).collect())
+/// A copy as release 0.5.0 listed it. That could not tell a held one from one that was resumed with the waiver.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Listed {
+    restore: Option<String>,
+    folder: PathBuf,
+    has_taken_over: bool,
+}
+
+fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let saved = becalm_cluster::write_durably(path, &serde_json::to_vec(value)?, 0o644);
+    saved.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Gives `None` if there is no such file.

@@ -89,3 +89,39 @@ fn a_copy_that_was_replaced_under_release_0_5_stays_out() {
     let starts = [None, Some("resumed"), Some("waived"), None].map(|id| up(&copy(cache.path(), id), None).is_ok());
     assert_eq!(starts, [false, true, true, false]);
 }
+
+/// Writes the list of release 0.5.0, in which each of these restores has taken the place of the copies before it.
+fn take_over_under_0_5(cache: &Path, restores: &[&str], written: std::time::SystemTime) {
+    let restores = restores.iter().map(|id| serde_json::json!({ "restore": id, "folder": id, "has_taken_over": true }));
+    let listed = Vec::from_iter([serde_json::json!({ "folder": "first" })].into_iter().chain(restores));
+    fs::write(cache.join("a.restores"), serde_json::to_vec(&listed).unwrap()).unwrap();
+    File::open(cache.join("a.restores")).unwrap().set_modified(written).unwrap();
+}
+
+#[test]
+fn each_takeover_after_going_back_to_release_0_5_is_believed_once() {
+    let cache = tempfile::tempdir().unwrap();
+    let all = [None, Some("back"), Some("again")].map(|id| copy(cache.path(), id));
+    let starts = || all.each_ref().map(|it| up(it, None).is_ok());
+    let go_back = |restores: &[&str]| take_over_under_0_5(cache.path(), restores, std::time::UNIX_EPOCH);
+    go_back(&[]);
+    assert_eq!(starts(), [true, false, false]);
+    go_back(&["back"]);
+    assert_eq!(starts(), [false, true, false]);
+    drop(up(&all[0], Some(Moved)).unwrap());
+    assert_eq!(starts(), [true, false, false]);
+    go_back(&["back", "again"]);
+    assert_eq!(starts(), [false, false, true]);
+}
+
+#[test]
+fn of_the_lists_of_releases_0_5_and_0_6_the_later_is_believed() {
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(3600);
+    for (written, expected) in [(std::time::UNIX_EPOCH, [true, false]), (later, [false, true])] {
+        let cache = tempfile::tempdir().unwrap();
+        let all = [None, Some("back")].map(|id| copy(cache.path(), id));
+        drop(up(&all[0], None).unwrap());
+        take_over_under_0_5(cache.path(), &["back"], written);
+        assert_eq!(all.each_ref().map(|it| up(it, None).is_ok()), expected);
+    }
+}
