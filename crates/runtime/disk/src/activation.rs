@@ -6,6 +6,7 @@
 //! only ever in folders that have its clauses, and no build that lacks them can open those or link to their nodes.
 //!
 //! A node saves nothing until it has a link. So one that was told too early to serve a new version can be taken back.
+//! Nor does it open a link that would bind its folder to a version which the cluster's guards keep out of service.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -81,6 +82,13 @@ impl Activation {
 
     pub fn accepted(&self) -> Vec<u64> {
         self.state().accepted.iter().map(|(digest, _)| *digest).collect()
+    }
+
+    /// Whether to [agree](Self::agree) with this peer would change the data folder.
+    pub fn would_save(&self, theirs: &[u64]) -> bool {
+        let state = self.state();
+        let least = state.accepted.iter().find(|(digest, _)| theirs.contains(digest));
+        self.save.is_some() && least.is_some_and(|(digest, _)| *digest != state.saved)
     }
 
     /// Binds this node to the least version that a peer accepts too. It gives `false` if there is none.

@@ -110,6 +110,15 @@ impl Keeper {
         self.state().digest
     }
 
+    /// Whether the guards keep the node's newest version out of service, and a peer with this `digest` has no others to tell.
+    /// A replica that has been away may lack those that let the version in.
+    pub fn refuses_the_build_beside(&self, digest: u64) -> bool {
+        let state = self.state();
+        [0, state.digest].contains(&digest)
+            && !self.serving.is_of_an_earlier_version()
+            && self.serving.verdict(&state.memory.guards, &self.consents).objection.is_some()
+    }
+
     /// Notes a new link, and gives the guards to send on it, unless the peer's `digest` shows that it has them.
     pub fn greet(&self, digest: u64) -> Option<Vec<u8>> {
         let mut state = self.state();

@@ -189,6 +189,14 @@ impl PeerDirectory {
             .ok_or_else(|| refusal(format!("calls itself `{name}`, and {reason}")))
     }
 
+    /// Refuses a link that would bind the data folder to a build which cannot go out, and so lock the served one out of it.
+    pub(super) fn protect_folder(&self, hello: &Hello) -> io::Result<()> {
+        if self.activation.would_save(&hello.accepts) && self.keeper.refuses_the_build_beside(hello.guards) {
+            return Err(refusal(format!("calls itself `{}`, and has this build, which cannot go out", hello.name)));
+        }
+        Ok(())
+    }
+
     /// Every release keeps `charter.format` in its hello, whatever else it changes.
     fn why_illegible(&self, frame: &[u8]) -> String {
         let hello: serde_json::Value = serde_json::from_slice(frame).unwrap_or_default();

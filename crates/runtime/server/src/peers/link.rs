@@ -206,6 +206,7 @@ impl Link {
         if directory.compare_generations(&hello, hello.id).is_ne() {
             return Ok(hello);
         }
+        directory.protect_folder(&hello)?;
         directory.agree_on_program(&hello.name, &hello.accepts)?;
         directory.keeper.learn(&std::mem::take(&mut self.parked_guards));
         directory.keeper.greet(hello.guards).iter().try_for_each(|guards| self.send_guards(guards))?;
