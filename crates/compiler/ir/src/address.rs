@@ -53,12 +53,18 @@ impl Service {
 
     /// The settings that [`Service::sample_address`] reads, also through functions.
     pub fn settings_of_address(&self, program: &Program) -> BTreeSet<SettingId> {
-        let address = self.sample_address();
-        let (mut settings, mut functions, mut unread) = (BTreeSet::new(), BTreeSet::new(), vec![&address]);
+        program.settings_read_by([&self.sample_address()])
+    }
+}
+
+impl Program {
+    /// The settings that these expressions read, also through functions.
+    pub fn settings_read_by<'a>(&'a self, expressions: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<SettingId> {
+        let (mut settings, mut functions, mut unread) = (BTreeSet::new(), BTreeSet::new(), Vec::from_iter(expressions));
         while let Some(expr) = unread.pop() {
             match expr.kind {
                 ExprKind::Setting(id) => _ = settings.insert(id),
-                ExprKind::Call(id, _) if functions.insert(id) => unread.push(&program.functions[id].body),
+                ExprKind::Call(id, _) if functions.insert(id) => unread.push(&self.functions[id].body),
                 _ => {}
             }
             unread.extend(expr.children());

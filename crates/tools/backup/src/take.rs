@@ -39,7 +39,7 @@ pub struct Options {
 pub trait Source {
     /// The cluster as it is now.
     fn cluster(&self) -> Result<Cluster>;
-    /// Gives [`Backup::file`] and [`Backup::of_up`].
+    /// Gives [`Backup::file`] and [`Backup::of_up`]. If it fails, nothing is copied.
     fn without_secrets(&self, program: &Program) -> Result<(Cluster, Option<String>)>;
 }
 
@@ -68,13 +68,14 @@ fn attempt(
     let hash_seed = cluster.load_secrets()?.hash_seed;
     let upload = Upload::begin(place, &Owner::new(&cluster, hash_seed))?;
     let (cluster, cut) = await_cut(source, options.patience, cuts)?;
+    let (file, of_up) = source.without_secrets(&cut.program)?;
     let images = Progress::show("Copied", |progress| {
         let images = copy_images(&cluster, &cut, &upload, options, progress);
         *copied += progress.done();
         images
     })?;
     let Cut { began, map, program, .. } = cut;
-    let ((file, of_up), id, copies) = (source.without_secrets(&program)?, String::new(), BTreeMap::new());
+    let (id, copies) = (String::new(), BTreeMap::new());
     let shown = began.to_rfc3339_opts(chrono::SecondsFormat::Secs, true);
     let backup = Backup { format: DISK, id, began: shown, file, map, hash_seed, program, of_up, images, copies };
     match backup.check_majorities() {

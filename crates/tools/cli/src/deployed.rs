@@ -3,6 +3,7 @@
 use crate::load::{Loaded, load_leniently};
 use crate::rollout::Running;
 use anyhow::{Context, Result};
+use becalm_ir::Program;
 use becalm_operate::admin::Admin;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -26,13 +27,28 @@ pub fn program(admin: &Admin, path: Option<&Path>) -> Result<Loaded> {
     running.load(newest(&builds).context("the nodes differ in their newest version: name it with `--program`")?)
 }
 
+/// Like [`program`], but with no `path` it is the newest version that can still act and that `fits`, if any does.
+pub fn program_that(admin: &Admin, path: Option<&Path>, fits: impl Fn(&Program) -> bool) -> Result<Loaded> {
+    let newest = program(admin, path)?;
+    if path.is_some() || fits(&newest.program) {
+        return Ok(newest);
+    }
+    let acting = crate::acting::versions(&Running::even_while_moving(admin)?)?;
+    Ok(acting.into_iter().find(|it| fits(&it.program)).unwrap_or(newest))
+}
+
+/// The version by which to read or correct the state of this name.
+pub fn program_with_state(admin: &Admin, path: Option<&Path>, name: &str) -> Result<Loaded> {
+    program_that(admin, path, |program| program.states.iter().any(|state| state.name == name))
+}
+
 /// The nodes' newest version, for a command that only shows keys, and can show their bytes instead.
-pub fn program_if_any(admin: &Admin) -> Option<becalm_ir::Program> {
+pub fn program_if_any(admin: &Admin) -> Option<Program> {
     Some(program(admin, None).ok()?.program)
 }
 
 /// Each build lists its versions, the newest first. Half way through an upgrade, one build has the newest of all the others.
-fn newest(builds: &[&[u64]]) -> Option<u64> {
+pub fn newest(builds: &[&[u64]]) -> Option<u64> {
     let has_all = |build: &&&[u64]| builds.iter().all(|other| other.first().is_some_and(|it| build.contains(it)));
     let mut candidates = builds.iter().filter(has_all).map(|build| build[0]);
     candidates.next().filter(|&first| candidates.all(|other| other == first))

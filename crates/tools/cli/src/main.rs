@@ -5,6 +5,7 @@
 extern crate becalm_net;
 
 mod acknowledge_rollback;
+mod acting;
 mod agent;
 mod backup;
 mod backups;

@@ -29,14 +29,18 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let (program, mut count) = (crate::deployed::program(&admin, None)?.program, 0);
-    let mut scans = Scans::of(&args.cluster, &Running::even_while_moving(&admin)?)?;
-    for state in program.states.iter().filter(|it| program.may_have_old_tags(it)) {
-        count +=
-            scans.scan(&admin, &program, state, |key| println!("{}", printable(&format!("{}[{key}]", state.name))))?;
+    let running = Running::even_while_moving(&admin)?;
+    let (versions, mut scans) = (crate::acting::versions(&running)?, Scans::of(&args.cluster, &running)?);
+    let (mut count, mut seen) = (0, BTreeSet::new());
+    for Loaded { program, .. } in &versions {
+        for state in program.states.iter().filter(|it| seen.insert(it.table) && program.may_have_old_tags(it)) {
+            let print = |key| println!("{}", printable(&format!("{}[{key}]", state.name)));
+            count += scans.scan(&admin, program, state, print)?;
+        }
     }
-    if Running::even_while_moving(&admin)?.guards().has_old_data() {
-        becalm_launch::old_data::warn_of_ambiguous_tags(&program);
+    if running.guards().has_old_data() {
+        let warnings = versions.iter().filter_map(|it| becalm_launch::old_data::warning_of_ambiguous_tags(&it.program));
+        BTreeSet::from_iter(warnings).iter().for_each(|warning| eprintln!("warning: {warning}"));
     }
     ensure!(count == 0, "keys with old tags: {count}. {}", becalm_launch::old_data::ABOUT_OLD_TAGS);
     eprintln!("No key has old tags.");

@@ -24,12 +24,17 @@ pub struct Args {
 impl Args {
     /// Where each value is to be found.
     pub fn sources(&self, program: &Program) -> Result<BTreeMap<String, SettingValue>> {
+        self.sources_among(&[program])
+    }
+
+    /// The same for the settings of any of these versions, of which the first that has a setting decides its type.
+    pub fn sources_among(&self, versions: &[&Program]) -> Result<BTreeMap<String, SettingValue>> {
         let mut sources = BTreeMap::new();
         let mut add = |given: &[String], source: fn(String) -> SettingValue| {
             for pair in given {
                 // Not left to clap, which would quote a malformed secret.
                 let (name, value) = pair.split_once('=').context("a setting is given as NAME=VALUE")?;
-                let setting = program.settings.iter().find(|setting| setting.name == name);
+                let setting = versions.iter().flat_map(|it| &it.settings).find(|setting| setting.name == name);
                 let setting = setting.with_context(|| format!("the program has no setting `{name}`"))?;
                 let source = source(value.into());
                 if let (SettingValue::Text(_), Type::Secret) = (&source, &setting.ty) {
@@ -47,10 +52,14 @@ impl Args {
 
     /// The values themselves, read now.
     pub fn values(&self, program: &Program) -> Result<Values> {
-        let read = |(name, source): (String, SettingValue)| match source.read() {
-            Ok(value) => Ok((name, value)),
-            Err(problem) => Err(anyhow!("setting `{name}` {problem}")),
-        };
-        self.sources(program)?.into_iter().map(read).collect()
+        read(&self.sources(program)?)
     }
+}
+
+pub fn read(sources: &BTreeMap<String, SettingValue>) -> Result<Values> {
+    let read = |(name, source): (&String, &SettingValue)| match source.read() {
+        Ok(value) => Ok((name.clone(), value)),
+        Err(problem) => Err(anyhow!("setting `{name}` {problem}")),
+    };
+    sources.iter().map(read).collect()
 }

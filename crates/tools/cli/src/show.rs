@@ -1,5 +1,6 @@
 //! `becalm show`: prints all that a cluster has under one key: each state's value, the stored answers and the workflows.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use becalm_operate::key;
 use serde_json::{Value as Json, json};
 
 use crate::cluster::Existing;
+use crate::reconcile::onces_of;
+use crate::rollout::Running;
 use crate::terminal::printable;
 
 const HELD: &str = "its shard is held, and may have forgotten an erasure";
@@ -39,7 +42,10 @@ pub struct Args {
 }
 
 struct Viewer<'a> {
+    /// The version that has every role.
     program: &'a Program,
+    /// Those that can still act, the newest first.
+    versions: &'a [&'a Program],
     replicas: Export<'a>,
     args: &'a Args,
     /// How many lines say that something cannot be shown now.
@@ -49,20 +55,26 @@ struct Viewer<'a> {
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let program = &crate::deployed::program(&admin, None)?.program;
+    let acting = crate::acting::versions(&Running::even_while_moving(&admin)?)?;
+    let versions = Vec::from_iter(acting.iter().map(|it| &it.program));
+    // No edit removes a role, or changes its place.
+    let program = *versions.iter().rev().max_by_key(|it| it.roles.len()).expect("some version is served");
     let keys = keys(program, &args)?;
-    let mut viewer = Viewer { program, replicas: Export::of(&admin, 0), args: &args, unknown: 0 };
+    let mut viewer = Viewer { program, versions: &versions, replicas: Export::of(&admin, 0), args: &args, unknown: 0 };
     for (role, value) in keys {
         let (ty, mut key) = (&program.roles[role].key, Vec::new());
         key::encode(program, ty, &value, &mut key);
         if !args.json {
             println!("{}[{}]", program.roles[role].name, printable(&value.to_json(ty, program).to_string()));
         }
-        for state in program.states.iter().filter(|state| state.role == role) {
-            let row = viewer.state(state, key.clone().into());
-            viewer.print(role, json!({ "state": state.name }), row)?;
+        let mut seen = BTreeSet::new();
+        for &version in &versions {
+            for state in version.states.iter().filter(|state| state.role == role && seen.insert(state.table)) {
+                let row = viewer.state(version, state, key.clone().into());
+                viewer.print(role, json!({ "state": state.name }), row)?;
+            }
         }
-        if crate::reconcile::onces_of(program).any(|(_, once)| once.role == role) {
+        if versions.iter().flat_map(|it| onces_of(it)).any(|(_, once)| once.role == role) {
             viewer.requests(role, &key)?;
         }
     }
@@ -100,19 +112,18 @@ impl Viewer<'_> {
         }
     }
 
-    fn state(&mut self, state: &State, key: Bytes) -> Result<Json> {
+    fn state(&mut self, program: &Program, state: &State, key: Bytes) -> Result<Json> {
         let outcome = self.look_up(&Lookup::Value { table: state.table, key })?;
         if let (Outcome::Values(values), StateKind::Ordered { ty, initial }) = (&outcome, &state.kind)
             && let [None] = values[..]
         {
-            let mut scope =
-                becalm_interpret::Scope::strict(becalm_interpret::Context { program: self.program, settings: &[] });
+            let mut scope = becalm_interpret::Scope::strict(becalm_interpret::Context { program, settings: &[] });
             let value = scope.eval(initial).map_err(|fault| anyhow!("its initial value fails: {fault:?}"))?;
-            return Ok(json!({ "value": value.to_json(ty, self.program) }));
+            return Ok(json!({ "value": value.to_json(ty, program) }));
         } else if outcome == Outcome::Expired {
             return Ok(json!({ "gone": true }));
         }
-        Ok(match value_and_note(self.program, state, &outcome).context("its value is not of the state's type")? {
+        Ok(match value_and_note(program, state, &outcome).context("its value is not of the state's type")? {
             (value, Some(note)) => json!({ "value": value, "sealed": note }),
             (value, None) => json!({ "value": value }),
         })
@@ -135,7 +146,9 @@ impl Viewer<'_> {
             }
             page.requests.sort_by(|a, b| (a.once, &a.identity).cmp(&(b.once, &b.identity)));
             for request in page.requests {
-                self.print(role, json!({}), Ok(describe(self.program, request)))?;
+                let has_it = |version: &&Program| onces_of(version).any(|(_, it)| it.step.id == request.once);
+                let program = self.versions.iter().copied().find(has_it).unwrap_or(self.program);
+                self.print(role, json!({}), Ok(describe(program, request)))?;
             }
             next = page.next;
         }
@@ -155,7 +168,7 @@ impl Viewer<'_> {
 }
 
 fn describe(program: &Program, StoredRequest { once, identity, answer, workflow }: StoredRequest) -> Json {
-    let found = crate::reconcile::onces_of(program).find(|(_, it)| it.step.id == once);
+    let found = onces_of(program).find(|(_, it)| it.step.id == once);
     let decode = |bytes: &Bytes| {
         let Op::Once { identity, .. } = &found.as_ref()?.1.step.op else { return None };
         let ty =

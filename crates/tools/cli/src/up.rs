@@ -57,16 +57,21 @@ pub struct Args {
 pub fn run(mut args: Args) -> Result<()> {
     match args.watch.watcher_stage {
         None if args.watch.watch => return watch::run(&args.build),
-        None | Some(Stage::FirstStart) => return start(args),
+        None | Some(Stage::FirstStart) => return start(args, None),
         // What the user has accepted of the first text says nothing of later ones.
         Some(_) => args.build.consent = Default::default(),
     }
-    match args.watch.watcher_stage {
-        Some(Stage::Restart) => start(args),
-        stage => watch::trial(args.build, &args.settings, stage == Some(Stage::FreshTrial)),
+    if args.watch.watcher_stage == Some(Stage::Restart) {
+        return start(args, None);
     }
+    let elsewhere = tempfile::tempdir()?;
+    if args.watch.watcher_stage == Some(Stage::FreshTrial) {
+        args.build.dir = Some(elsewhere.path().into());
+    }
+    start(args, Some(elsewhere.path()))
 }
 
+/// With a folder for a `trial`, it does all that comes before the nodes are started, and leaves its binaries there.
 fn start(
     Args {
         build,
@@ -84,16 +89,27 @@ fn start(
         restored,
         watch: _,
     }: Args,
+    trial: Option<&std::path::Path>,
 ) -> Result<()> {
     let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;
     let loaded = build.numbered(loaded)?;
-    let sources = settings.sources(&loaded.program)?;
-    let settings = settings.values(&loaded.program)?;
+    // A mistake in the options leaves the folder as it was, unless it may have the versions that they are for.
+    if !build.dir(&loaded).join(becalm_launch::CLUSTER_FILE).exists() {
+        settings.values(&loaded.program)?;
+    }
     let folder = loaded.source.path.with_file_name(".");
     let (placement, shape::Args { groups, fronts, .. }) = (shape.placement(), shape);
     let clear_text = https.clear_text;
     let (dir, https) = (build.dir(&loaded), https.checked()?);
     let serve = served_in_place_of(&dir, &loaded.source.text)?;
+    let mut earlier = match serve {
+        // An edit that stays unserved needs no consent.
+        Some(_) => versions::earlier(&loaded, &[], &build.unknown, &dir, versions::BYGONE)?,
+        None => build.earlier(&loaded, becalm_edits::Terms { is_at_once: true, ..build.consent.terms() })?,
+    };
+    let all = [&loaded].into_iter().chain(&earlier.carried).chain(&earlier.history);
+    let sources = settings.sources_among(&Vec::from_iter(all.map(|it| &it.program)))?;
+    let settings = settings::read(&sources)?;
     let options = becalm_launch::Options {
         folder,
         dir,
@@ -114,18 +130,16 @@ fn start(
         accepts_expiry: build.consent.terms().accepts_expiry,
         provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),
     };
-    let mut earlier = match options.serve {
-        // An edit that stays unserved needs no consent.
-        Some(_) => versions::earlier(&loaded, &[], &build.unknown, &options.dir, versions::BYGONE)?,
-        None => build.earlier(&loaded, becalm_edits::Terms { is_at_once: true, ..build.consent.terms() })?,
-    };
     earlier.judgement.carries_every_rollback = build.consent.no_old_data;
     earlier.answer_for_old_data(&options.dir, &loaded);
-    if !build.consent.no_old_data {
+    if !build.consent.no_old_data && trial.is_none() {
         crate::old_warnings::say_before_up(&options.dir);
     }
     let source = |loaded| build.optimise.apply(loaded);
-    becalm_launch::up(source(&loaded), &earlier.to_emit(source), &options)
+    match trial {
+        Some(out) => becalm_launch::trial(source(&loaded), &earlier.to_emit(source), &options, out),
+        None => becalm_launch::up(source(&loaded), &earlier.to_emit(source), &options),
+    }
 }
 
 /// Whether this text is what the cluster in `dir` last ran. The first releases did not record that.

@@ -133,7 +133,8 @@ fn plan(
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
     let (guards, of_nodes) = (running.guards(), bygone(running, &served)?);
     let bygone = versions::with_the_folder(builds, [&served, edited], of_nodes, &guards, unknown)?;
-    let (in_flight, before) = (workflows_in_flight(running.admin)?, bygone.iter().map(|it| &it.version));
+    let in_flight = running.admin.workflow_versions(crate::acting::PATIENCE).context("nothing was changed")?;
+    let before = bygone.iter().map(|it| &it.version);
     versions::allow_takeovers(edited, [&served].into_iter().chain(before), Some(&in_flight), terms)?;
     let mut earlier = versions::choose(edited, vec![served], bygone, in_flight, terms)?;
     earlier.satisfy(&guards, edited, unknown)?;
@@ -181,14 +182,6 @@ fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
     };
     all.extend(running.history()?.into_iter().filter(|it| seen.insert(version_of(it))).map(uncarried));
     Ok(all)
-}
-
-fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
-    let listing = admin.listing().context("nothing was changed")?;
-    if let Some(node) = listing.leaderless.first() {
-        bail!("a group of `{}` has no leader, so its workflows cannot be listed: see `becalm status`", node.name);
-    }
-    Ok(listing.workflows.iter().map(|(_, it)| it.version).collect())
 }
 
 #[test]

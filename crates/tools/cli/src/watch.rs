@@ -1,4 +1,4 @@
-//! `becalm up --watch`: the command lines of the watcher's children, and their trial builds.
+//! `becalm up --watch`: the command lines of the watcher's children.
 
 use std::path::Path;
 use std::process::Command;
@@ -6,8 +6,8 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use becalm_launch::watch::{Stage, Watch};
 
+use crate::build;
 use crate::load::{Source, load};
-use crate::{build, settings};
 
 const STAGES: [(&str, Stage); 4] = [
     ("first-start", Stage::FirstStart),
@@ -44,20 +44,4 @@ pub fn run(build: &build::Args) -> Result<()> {
     };
     let read = || Source::read(&build.path).ok().map(|source| source.text);
     Watch { read: &read, is_valid: &|| load(&build.path).is_ok(), command: &command, scratch }.run()
-}
-
-/// Judges and builds the program as `up` would, so that the cache has its binaries, and replaces none that are in use.
-pub fn trial(mut build: build::Args, settings: &settings::Args, is_fresh: bool) -> Result<()> {
-    let (loaded, elsewhere) = (load(&build.path)?, tempfile::tempdir()?);
-    let in_use = build.dir(&loaded).join("bin");
-    if is_fresh {
-        build.dir = Some(elsewhere.path().into());
-    }
-    let loaded = build.numbered(loaded)?;
-    settings.values(&loaded.program)?;
-    let earlier = build.earlier(&loaded, becalm_edits::Terms { is_at_once: true, ..build.consent.terms() })?;
-    let source = |loaded| build.optimise.apply(loaded);
-    eprintln!("Building the edit");
-    let is_needed = |binary: &str| in_use.join(binary).exists();
-    becalm_launch::build(source(&loaded), &earlier.to_emit(source), None, is_needed, elsewhere.path()).map(drop)
 }

@@ -11,7 +11,8 @@
 //!
 //! A package is always built here, and never where it is copied for reading. Cargo tells packages apart by their
 //! names and not their folders, and goes by the times of files: given two of one name, it would pass one's binary off
-//! as the other's.
+//! as the other's. It would also miss an edit that was written after the clock was set back. So each manifest declares an
+//! unused feature that is named after a digest of the package's sources: cargo builds a package again when its features change.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -188,7 +189,16 @@ impl Cache {
         workspace["workspace"]["members"] = vec!["crates/*/*"].into();
         let workspace = workspace.to_string();
         let crates = RUNTIME.iter().copied().filter(|(path, _)| path.starts_with("crates/"));
-        files::mirror(&self.own.join("runtime"), "crates", crates.chain([("Cargo.toml", workspace.as_bytes())]))
+        let with_digest = |(path, text): (&'static str, &[u8])| {
+            let folder = path.strip_suffix("Cargo.toml")?;
+            let mut manifest = toml::from_slice(text).expect("cargo has read this manifest");
+            declare_digest(&mut manifest, Vec::from_iter(RUNTIME.iter().filter(|it| it.0.starts_with(folder))));
+            Some((path, manifest.to_string()))
+        };
+        let manifests = Vec::from_iter(crates.clone().filter_map(with_digest).chain([("Cargo.toml", workspace)]));
+        let mut all: Vec<(&str, &[u8])> = Vec::from_iter(crates);
+        all.extend(manifests.iter().map(|(path, text)| (*path, text.as_bytes())));
+        files::mirror(&self.own.join("runtime"), "crates", all)
     }
 
     fn manifest(&self, package: &Package) -> toml::Table {
@@ -226,8 +236,30 @@ impl Cache {
             toml::toml! { name = name path = path }
         };
         manifest.insert("bin".into(), package.binaries.iter().map(binary).collect::<Vec<_>>().into());
+        declare_digest(&mut manifest, &package.files);
         manifest
     }
+}
+
+fn declare_digest(manifest: &mut toml::Table, sources: impl Hash) {
+    let mut digest = Xxh3::new();
+    sources.hash(&mut digest);
+    let features = manifest.entry("features").or_insert(toml::Table::new().into());
+    let features = features.as_table_mut().expect("features are a table");
+    features.insert(format!("sources-{:032x}", digest.digest128()), toml::value::Array::new().into());
+}
+
+/// Whether [`Cache::write`] would destroy nothing in this folder but what it has written there before.
+pub(crate) fn may_hold_a_package(folder: &Path) -> bool {
+    let Ok(text) = fs::read(folder.join("Cargo.toml")) else {
+        let has_another_lock = fs::read(folder.join("Cargo.lock")).is_ok_and(|it| it != embedded("Cargo.lock").1);
+        return !has_another_lock && !folder.join("Cargo.toml").exists() && !folder.join("src").exists();
+    };
+    let is_emitted = |manifest: toml::Table| {
+        let name = manifest.get("package")?.get("name")?.as_str()?;
+        manifest.get("dependencies")?.get("becalm-server").map(|_| name.starts_with("calm-"))
+    };
+    toml::from_slice(&text).ok().and_then(is_emitted).unwrap_or(false)
 }
 
 impl Package<'_> {
@@ -248,4 +280,43 @@ fn embedded_workspace() -> toml::Table {
 
 pub(crate) fn embedded(path: &str) -> (&'static str, &'static [u8]) {
     *RUNTIME.iter().find(|file| file.0 == path).expect("the build script embeds this file")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn printing(word: &str, uses: &'static [&'static str]) -> Package<'static> {
+        let files = vec![("src/main.rs".into(), format!("fn main() {{ print!({word:?}) }}"))];
+        Package { name: "word", uses, files, binaries: vec![("word".into(), "src/main.rs".into())], optimised: false }
+    }
+
+    #[test]
+    fn an_edit_is_compiled_although_the_last_build_is_dated_after_it() {
+        let root = tempfile::tempdir().unwrap();
+        let cache = Cache::at(&root.path().join("cache")).unwrap();
+        let run = |word| {
+            let built = cache.build(&printing(word, &[]), &root.path().join("bin")).unwrap();
+            String::from_utf8(Command::new(&built[0]).output().unwrap().stdout).unwrap()
+        };
+        assert_eq!(run("first"), "first");
+        let mut touch = Command::new("find");
+        touch.arg(cache.root.join("target")).args(["-type", "f", "-exec", "touch", "-d", "tomorrow", "{}", "+"]);
+        assert!(touch.status().unwrap().success());
+        assert_eq!(run("second"), "second");
+    }
+
+    #[test]
+    fn no_package_is_written_over_other_sources() {
+        let root = tempfile::tempdir().unwrap();
+        for (own, text) in [("src/main.rs", ""), ("Cargo.toml", "package.name = 'calm-sea'"), ("Cargo.lock", "")] {
+            let folder = root.path().join(own.replace('/', "-"));
+            assert!(may_hold_a_package(&folder));
+            files::write(&folder.join(own), text.as_bytes(), files::ORDINARY).unwrap();
+            assert!(!may_hold_a_package(&folder), "{own} would be lost");
+        }
+        let emitted = root.path().join("emitted");
+        Cache::at(root.path()).unwrap().write(&printing("word", &["server"]), &emitted).unwrap();
+        assert!(may_hold_a_package(&emitted));
+    }
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use becalm_ir::{Program, SettingId};
 use serde::Deserialize;
 
@@ -48,6 +48,14 @@ pub struct Request {
     /// The setting that holds the token.
     pub bearer: Option<String>,
     pub body: Option<serde_json::Value>,
+}
+
+/// What has come of sending a request once.
+pub enum Attempt {
+    /// The status and the body.
+    Answered(u16, String),
+    /// It had no answer, or one that says to send it again. This is the reason, in words.
+    ToBeRepeated(String),
 }
 
 impl Demo {
@@ -92,8 +100,22 @@ impl Request {
         self.request.split_once(' ').with_context(|| format!("`{}` in {FILE} is not like `GET /path`", self.request))
     }
 
-    /// The status and the body; or `None` if there was no answer, or one that says to send it again.
-    pub fn send(&self, base: &str, settings: &Settings) -> Result<Option<(u16, String)>> {
+    /// Refuses a request that no route of the program could take, or that cannot be sent.
+    pub fn check(&self, program: &Program) -> Result<()> {
+        let ((method, path), request) = (self.method_and_path()?, &self.request);
+        ensure!(
+            program.requests.iter().any(|it| it.method.name() == method),
+            "the seed `{request}` in {FILE} has a method that no request of the program has. Write it in capitals"
+        );
+        ensure!(
+            path.starts_with('/') && path.parse::<ureq::http::uri::PathAndQuery>().is_ok(),
+            "the seed `{request}` in {FILE} has no usable path. Begin that with `/`, and write a space as `%20`"
+        );
+        Ok(())
+    }
+
+    /// Fails if another attempt could not succeed either.
+    pub fn send(&self, base: &str, settings: &Settings) -> Result<Attempt> {
         let (method, path) = self.method_and_path()?;
         let mut request = ureq::http::Request::builder().method(method).uri(format!("{base}{path}"));
         if let Some(setting) = &self.bearer {
@@ -105,7 +127,16 @@ impl Request {
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent = config.timeout_global(Some(Duration::from_secs(12))).build().new_agent();
         let answer = agent.run(request).and_then(|mut it| Ok((it.status().as_u16(), it.body_mut().read_to_string()?)));
-        Ok(answer.ok().filter(|(status, _)| !matches!(status, 503 | 504)))
+        match answer {
+            Ok((status @ (503 | 504), body)) => {
+                Ok(Attempt::ToBeRepeated(format!("it was answered with {status}: {body}")))
+            }
+            Ok((status, body)) => Ok(Attempt::Answered(status, body)),
+            Err(error @ (ureq::Error::Io(_) | ureq::Error::Timeout(_) | ureq::Error::ConnectionFailed)) => {
+                Ok(Attempt::ToBeRepeated(format!("it had no answer: {error}")))
+            }
+            Err(error) => Err(error).with_context(|| format!("cannot send `{}`", self.request)),
+        }
     }
 
     /// A token goes from its file in `dir` to curl through a pipe, so that it is in no command line.
@@ -129,4 +160,15 @@ impl Request {
 fn quoted(word: &str) -> String {
     let plain = word.chars().all(|c| c.is_ascii_alphanumeric() || "/:.-_".contains(c));
     if plain { word.to_owned() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}
+
+#[test]
+fn a_seed_that_cannot_be_sent_is_refused_and_never_repeated() {
+    let program = becalm_resolve::resolve(r#"request add(item: Text) = PUT "/{item}"  add |> reply {}"#).unwrap();
+    let seed = |request: &str| Request { request: request.into(), bearer: None, body: None };
+    let is_accepted = |request| seed(request).check(&program).is_ok();
+    assert_eq!(["PUT /pen", "put /pen", "PUT pen", "PUT /a pen"].map(is_accepted), [true, false, false, false]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let base = format!("http://{}", listener.local_addr().unwrap());
+    assert!(seed("put /pen").send(&base, &Settings::default()).is_err());
 }

@@ -66,7 +66,7 @@ pub fn private_folder(path: &Path) -> Result<()> {
     closed.with_context(|| format!("cannot make {} private", path.display()))
 }
 
-/// Writes these files under `root`, and removes any others from its subfolder `sources`.
+/// Writes these files under `root`, and removes any others from its subfolder `sources`. Of two with one path, the later counts.
 pub fn mirror<'a>(root: &Path, sources: &str, files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Result<()> {
     let files: BTreeMap<PathBuf, &[u8]> = files.into_iter().map(|(path, bytes)| (root.join(path), bytes)).collect();
     files.iter().try_for_each(|(path, contents)| write(path, contents, ORDINARY))?;

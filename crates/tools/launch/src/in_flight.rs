@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use becalm_cluster::Cluster;
@@ -15,6 +15,8 @@ use crate::nodes::CLUSTER_FILE;
 
 const FILE: &str = "versions/in-flight";
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// Groups that have just started have yet to elect their leaders.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The versions of the workflows that were last seen in flight, other than those of the program that was then served.
 pub fn workflows_in_flight(dir: &Path) -> Result<BTreeSet<u64>> {
@@ -41,26 +43,15 @@ pub fn expect(source: Source, earlier: &[Source], dir: &Path) -> Result<()> {
     assume_in_flight(dir, &(&workflows_in_flight(dir)? | &(&workflows_of(replaced) - &workflows_of(source))))
 }
 
-/// Asks the running nodes, and returns whether such workflows may remain. Unless every group answers, the last note stands.
-pub fn note(source: Source, earlier: &[Source], dir: &Path) -> bool {
+/// Asks the running nodes, and returns whether a later look could shorten the notes. Unless every group answers, the last notes
+/// stand. No workflow of another version than the served one can begin, so they then only have too many.
+pub fn note(served: Source, dir: &Path) -> bool {
     let attempt = || {
-        let own = workflows_of(source);
-        if earlier.iter().all(|&it| workflows_of(it).is_subset(&own)) && workflows_in_flight(dir)?.is_empty() {
-            return Ok(false);
-        }
         let cluster = Cluster::load(&dir.join(CLUSTER_FILE))?;
-        let listing = Admin::new(&cluster, TIMEOUT)?.listing()?;
-        anyhow::ensure!(listing.leaderless.is_empty());
-        let others = &BTreeSet::from_iter(listing.workflows.iter().map(|(_, it)| it.version)) - &own;
+        let versions = Admin::new(&cluster, TIMEOUT)?.workflow_versions(PATIENCE)?;
+        let others = &versions - &workflows_of(served);
         assume_in_flight(dir, &others)?;
-        Ok(!others.is_empty())
+        anyhow::Ok(crate::inherited::note(dir, versions)? || !others.is_empty())
     };
-    // Groups that have just started have yet to elect their leaders.
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        match attempt() {
-            Err(_) if Instant::now() < deadline => std::thread::sleep(TIMEOUT / 10),
-            outcome => return outcome.unwrap_or(true),
-        }
-    }
+    attempt().unwrap_or(true)
 }

@@ -22,6 +22,7 @@ mod machine;
 mod nodes;
 pub mod old_data;
 mod past;
+mod plan;
 pub mod restored;
 mod sample;
 mod scaled;
@@ -46,6 +47,7 @@ pub use in_flight::{assume_in_flight, workflows_in_flight};
 pub use inherited::inherited_workflows;
 pub use layout::{Endpoints, coordinated_roles};
 pub use nodes::CLUSTER_FILE;
+pub use plan::trial;
 pub use settings::{needed_when_carried, new_cluster_name};
 pub use up::{Options, SERVED_FILE, is_up, up};
 pub use usable::{Values, usable};
@@ -83,7 +85,13 @@ pub fn build(
     let package = Package { name, uses: &["data", "node", "server"], files, binaries, optimised: true };
     let cache = Cache::open()?;
     becalm_cluster::own_folder(dir)?;
-    cache.write(&package, &dir.join("rust"))?;
+    // That copy is only for reading, so a build does without it.
+    match cache::may_hold_a_package(&dir.join("rust")) {
+        true => cache.write(&package, &dir.join("rust"))?,
+        false => {
+            eprintln!("warning: {} has other sources, so the emitted Rust is left out", dir.join("rust").display())
+        }
+    }
     cache.build_only(&package, is_needed, &dir.join("bin"))
 }
 

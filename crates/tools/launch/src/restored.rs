@@ -43,7 +43,7 @@ const WRITTEN: [&str; 11] = [
 /// again are taken out of the `cluster` too.
 pub fn memory_of(dir: &Path, secrets: &BTreeSet<String>, cluster: &mut Cluster) -> Result<Option<String>> {
     let path = dir.join(past::FILE);
-    let Record { stand_ins, mut offered, .. } = match fs::read_to_string(&path) {
+    let Record { stand_ins, real, mut offered, .. } = match fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         text => toml::from_str(&text?).ok().with_context(|| format!("{} is damaged", path.display()))?,
     };
@@ -52,7 +52,7 @@ pub fn memory_of(dir: &Path, secrets: &BTreeSet<String>, cluster: &mut Cluster) 
             cluster.settings.remove(&name);
         }
     }
-    Ok(Some(toml::to_string(&Record { stand_ins, offered, ..Record::default() })?))
+    Ok(Some(toml::to_string(&Record { stand_ins, real, offered, ..Record::default() })?))
 }
 
 /// Whether a cluster file names only the place of this value, which no backup then has.

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use becalm_cluster::{Endpoint, Secret, SettingValue};
-use becalm_ir::{Program, Type};
+use becalm_emit::Source;
+use becalm_ir::{Program, Setting, Type};
 
 use crate::demo::Demo;
 use crate::files;
@@ -161,12 +162,7 @@ impl Settings {
     pub fn store(&self, program: &Program, dir: &Path) -> Result<BTreeMap<String, SettingValue>> {
         let store = |(name, value): (&String, &String)| {
             let is_secret = program.settings.iter().any(|setting| setting.name == *name && setting.ty == Type::Secret);
-            if !is_secret && !self.private.contains(name) {
-                return Ok((name.clone(), SettingValue::Text(value.clone())));
-            }
-            let file = file_for(name, value, is_secret);
-            files::write_durably(&dir.join(&file), value.as_bytes(), files::PRIVATE)?;
-            Ok((name.clone(), SettingValue::File { file }))
+            Ok((name.clone(), store_value(name, value, is_secret, self.private.contains(name), dir)?))
         };
         self.values.iter().map(store).collect()
     }
@@ -188,23 +184,34 @@ pub fn needed_when_carried(program: &Program) -> Vec<&becalm_ir::Setting> {
     needed.map(|id| &program.settings[id]).filter(|setting| setting.default.is_none()).collect()
 }
 
-/// Those settings of `earlier` versions that the `program` has lost, with the values that they last had.
-pub fn of_carried(program: &Program, earlier: &[becalm_emit::Source], past: &Past) -> Vec<(String, SettingValue)> {
-    let needed = earlier.iter().flat_map(|it| needed_when_carried(it.program));
-    let lost = needed.filter(|setting| program.settings.iter().all(|it| it.name != setting.name));
-    let with_value = |setting: &becalm_ir::Setting| {
-        let text = past.used.get(&setting.name)?.clone();
-        let file = file_for(&setting.name, &text, setting.ty == Type::Secret);
-        Some((
-            setting.name.clone(),
-            if setting.ty == Type::Secret || past.private.contains(&setting.name) {
-                SettingValue::File { file }
-            } else {
-                SettingValue::Text(text)
-            },
-        ))
+/// The settings that the `program` has lost, and that nodes need for the `carried` versions, or for the `served` one.
+pub fn lost_settings<'a>(program: &Program, carried: &[Source<'a>], served: &'a Program) -> Vec<&'a Setting> {
+    let needed = carried.iter().flat_map(|it| needed_when_carried(it.program)).chain(&served.settings);
+    needed.filter(|setting| program.settings.iter().all(|it| it.name != setting.name)).collect()
+}
+
+/// Like [`Settings::store`], for the [`lost_settings`], with the values that they last had.
+pub fn store_carried<'a>(
+    program: &Program,
+    carried: &[Source<'a>],
+    served: Source<'a>,
+    past: &Past,
+    dir: &Path,
+) -> Result<Vec<(String, SettingValue)>> {
+    let store = |Setting { name, ty, .. }: &Setting| {
+        let stored = store_value(name, past.used.get(name)?, *ty == Type::Secret, past.private.contains(name), dir);
+        Some(stored.map(|value| (name.clone(), value)))
     };
-    lost.filter_map(with_value).collect()
+    lost_settings(program, carried, served.program).into_iter().filter_map(store).collect()
+}
+
+fn store_value(name: &str, value: &str, is_secret: bool, is_private: bool, dir: &Path) -> Result<SettingValue> {
+    if !is_secret && !is_private {
+        return Ok(SettingValue::Text(value.into()));
+    }
+    let file = file_for(name, value, is_secret);
+    files::write_durably(&dir.join(&file), value.as_bytes(), files::PRIVATE)?;
+    Ok(SettingValue::File { file })
 }
 
 /// Whether a secret that was `used` has bound this key, and none has to this endpoint's address.

@@ -9,9 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::guards::Consents;
 use becalm_cluster::{
-    Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, SettingValue, Size, Storage, WebOrigin,
+    Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, Size, Storage, WebOrigin,
 };
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
@@ -20,16 +19,16 @@ use becalm_operate::founding::{Init, shards};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::cores::{Cores, Tenant};
-use crate::demo::{Demo, Request};
+use crate::demo::{Attempt, Demo, Request};
 use crate::group::{Group, Process};
 use crate::latest::Witness;
-use crate::layout::{self, Addresses, Endpoints, Sizes};
+use crate::layout::{self, Addresses, Endpoints};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE, Launcher};
-use crate::past::{Backup, Past, Record};
-use crate::settings::{Settings, new_cluster_name, secret_file};
-use crate::stub::Placed;
+use crate::past::{Backup, Providers, Record};
+use crate::plan::{Folder, Plan};
+use crate::settings::{Settings, secret_file};
 use crate::usable::Values;
-use crate::{Cache, files, restored, sample, scaled, terms};
+use crate::{Cache, files, restored, sample, scaled};
 
 const POLL: Duration = Duration::from_millis(50);
 /// The time between asking the processes to stop and killing them.
@@ -38,6 +37,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const SLOW_START: Duration = Duration::from_secs(10);
 /// How long the forced recovery of one shard may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node that is slower than this to name its version is taken to have the same binaries as the others.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Written when the folder's first start is complete. Only until then does `up` prepare, found and seed: afterwards, a
 /// data folder that is missing may be on a volume that is not mounted.
 pub const SEEDED_FILE: &str = "seeded";
@@ -56,6 +57,7 @@ pub struct Options {
     pub clear_text: bool,
     /// If this is empty, the folder's own list stays.
     pub allow_origins: Vec<WebOrigin>,
+    /// Of the program, or of its earlier versions.
     pub settings: Values,
     /// Where each of the `settings` came from.
     pub sources: BTreeMap<String, becalm_cluster::SettingValue>,
@@ -78,18 +80,11 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     let _lock = claim(dir)?;
     let said = restored::awaits_recovery(dir)?.then_some(Provenance::Restored).or(options.provenance);
     furnish(dir)?;
-    let mut before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
-    before.iter_mut().for_each(|cluster| cluster.nodes.retain(|node| !node.is_retired));
-    let map = before.as_ref().and_then(|cluster| cluster.map.clone());
-    let sizes = Sizes::choose(source, options, before.as_ref())?;
-    let demo = Demo::load(&options.folder)?;
-    let past = Past::recall(dir, before.as_ref(), program, &demo, &options.settings)?;
-    let mut cluster = without_nodes(source.name, &sizes, before, options)?;
 
     // Whatever can be found wrong is, before the wait for the build.
-    let counted = cluster.restore.iter().fold(cluster.name.clone(), |name, id| format!("{name}.{id}"));
-    let (is_new, witness) =
-        (!dir.join(SEEDED_FILE).try_exists()?, Witness::new(dir, Cache::open()?.count_of(&counted)));
+    let demo = Demo::load(&options.folder)?;
+    let mut folder = Folder::read(source, before_it, &demo, options)?;
+    let (is_new, witness) = (folder.is_new, Witness::new(dir, Cache::open()?.count_of(&folder.own_name())));
     let provenance = match said {
         Some(Provenance::Restored) if is_new => bail!("{} has no cluster to restore", dir.display()),
         None => witness.judge()?,
@@ -97,22 +92,14 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     };
     if provenance == Some(Provenance::Restored) {
         restored::check_whole(dir, program)?;
-        cluster.drill |= restored::begins_a_drill(dir, options)?;
+        folder.cluster.drill |= restored::begins_a_drill(dir, options)?;
     }
-    let _running = claim_copy(&mut cluster, &witness, said)?;
-    let private = options.sources.iter().filter(|it| restored::is_elsewhere(it.1)).map(|it| it.0.clone()).collect();
-    let (mut settings, listen) =
-        (Settings::new(program, &options.settings, &private, &past), options.listen.or(past.listen()));
-    check_clear_text(&cluster, listen)?;
-    let endpoints = options.endpoints.or(past.endpoints());
-    // A restore leaves the old cluster its addresses, so that it is found there if it starts again.
-    let mut addresses = Addresses::of(&counted, endpoints);
-    listen.map(|address| addresses.exactly(address)).transpose()?;
-    let stubs = demo.stubs.iter().filter_map(|it| Placed::of(it, &mut settings, &mut addresses).transpose());
-    let stubs = stubs.collect::<Result<Vec<_>>>()?;
-    stubs.iter().try_for_each(|placed| past.allow(placed.stub, program))?;
-    let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
-    settings.complete(program, &demo, dir)?;
+    let _running = claim_copy(&mut folder.cluster, &witness, said)?;
+    let mut addresses = Addresses::of(&folder.own_name(), folder.endpoints);
+    folder.listen.map(|address| addresses.exactly(address)).transpose()?;
+    let Plan { settings, stubs, providers, served, consent } =
+        Plan::new(source, earlier, &demo, options, &folder, &mut addresses)?;
+    let Folder { mut cluster, map, sizes, past, listen, endpoints, .. } = folder;
     // A folder that lacks an earlier value has been restored, or has a setting that an edit has added.
     let is_replaced = |name: &&str| match past.offered(name) {
         Some(earlier) => settings.get(name) != Some(earlier),
@@ -124,20 +111,8 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
              or webhook has. To keep the old one, give --set-file {name}=FILE"
         );
     }
-    settings.bind_secrets(program, &past.used, &stand_ins)?;
-    let is_served = |it: &&Source| {
-        options.serve.as_ref().is_none_or(|serve| *serve == format!("{:016x}", becalm_emit::version(**it)))
-    };
-    let served = [&source]
-        .into_iter()
-        .chain(earlier)
-        .find(is_served)
-        .context("the build lacks the version that `serve` names")?;
-    let consent = keep_promises(*served, &settings, dir, options)?;
-    match (is_new, &options.serve) {
-        (true, _) => crate::old_data::note_new_folder(dir)?,
-        (false, None) => crate::old_data::allow_start(source, earlier, dir)?,
-        (false, Some(_)) => {}
+    if is_new {
+        crate::old_data::note_new_folder(dir)?;
     }
 
     eprintln!("Building {}", source.name);
@@ -172,14 +147,15 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     witness.count(false)?;
     Copies::open(&cluster)?.map_or(Ok(()), |copies| copies.start(dir, said))?;
     crate::in_flight::expect(source, earlier, dir)?;
-    let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
+    let backup = (!is_new).then(|| Backup::of(dir, [source].iter().chain(earlier))).transpose()?;
     let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;
     let start = || {
         cluster.settings = settings.store(program, dir)?;
         key_sets.copy()?;
-        cluster.settings.extend(crate::settings::of_carried(program, earlier, &past));
-        Record { listen, endpoints, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }
-            .write(dir)?;
+        cluster.settings.extend(crate::settings::store_carried(program, earlier, served, &past, dir)?);
+        let Providers { stand_ins, real } = providers;
+        let (offered, set_aside) = (settings.offered(), settings.set_aside.clone());
+        Record { listen, endpoints, stand_ins, real: Some(real), offered, set_aside }.write(dir)?;
         let launcher = Launcher::new(&cluster, &binaries, dir)?;
         cluster.nodes.clear();
         let mut running = Running { group, launcher, cluster, settings, nodes: Vec::new(), stubs, stop, seen: 0 };
@@ -190,6 +166,9 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
         let is_up = (!is_new || running.found_shards(dir)?)
             && (!is_restored || running.recover_shards(dir)?)
             && running.get_ready(&base, seeds, dir)?;
+        if is_up {
+            check_versions(source, served, dir)?;
+        }
         anyhow::Ok(is_up.then_some((running, base)))
     };
     let started = start();
@@ -210,12 +189,10 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
         crate::old_data::note(program, dir)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
-        let has_earlier_workflows = crate::in_flight::note(source, earlier, dir);
-        crate::inherited::note(dir);
+        let has_earlier_workflows = crate::in_flight::note(served, dir);
         running.serve();
-        crate::inherited::note(dir);
         if has_earlier_workflows {
-            crate::in_flight::note(source, earlier, dir);
+            crate::in_flight::note(served, dir);
         }
         drop(running);
         witness.count(true)?;
@@ -223,16 +200,18 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     Ok(())
 }
 
-/// Refuses a program or a setting that promises less than the folder's cluster has. Gives the consent that the build needs, if any.
-fn keep_promises(source: Source, settings: &Settings, dir: &Path, options: &Options) -> Result<Option<String>> {
-    let own = terms::under(source, |name| settings.get(name).map(|value| SettingValue::Text(value.into())));
-    let guards = terms::guards_in(dir);
-    let is_needed = guards.shortfalls(&own, &Consents::default()).iter().any(|it| it.is_up_to_the_build);
-    let consent = (is_needed && options.accepts_expiry).then(|| guards.fresh_consent(own.version));
-    let mut shortfalls = guards.shortfalls(&own, &Consents::given(consent.clone()));
-    // A rollback may have gone back to a shorter lifetime, and the nodes then keep the longer.
-    shortfalls.retain(|it| options.serve.is_none() || !it.term.is_a_duration());
-    terms::refuse(&shortfalls).map(|()| consent)
+/// Fails if a node that answers was not built from `source`, or does not serve `served`.
+fn check_versions(source: Source, served: Source, dir: &Path) -> Result<()> {
+    let (cluster, expected) = (Cluster::load(&dir.join(CLUSTER_FILE))?, [source, served].map(becalm_emit::version));
+    for (node, deployed) in Admin::new(&cluster, VERSION_TIMEOUT)?.deployed() {
+        ensure!(
+            deployed.is_none_or(|it| it.carries.first() == Some(&expected[0]) && it.serves == expected[1]),
+            "`{}` runs another program than the one that was built, so the cluster was stopped. Delete `finished` and \
+             `target` from the build cache, and run this again",
+            node.name
+        );
+    }
+    Ok(())
 }
 
 /// Whether `up` is running the cluster in this folder.
@@ -258,16 +237,6 @@ pub(crate) fn claim(dir: &Path) -> Result<File> {
         }
     }
     Ok(lock)
-}
-
-fn check_clear_text(cluster: &Cluster, listen: Option<SocketAddr>) -> Result<()> {
-    if cluster.warning_of_clear_text(listen).is_some() {
-        let words = "this --listen serves other machines in the clear, where whoever is on the path can read clients' tokens. \
-                     Give --https-certificate and --https-key, or --clear-text if you trust that path";
-        ensure!(cluster.clear_text.is_none(), words);
-        eprintln!("warning: {words}");
-    }
-    Ok(())
 }
 
 /// Fails if another copy of the cluster has taken this one's place. None can do so for as long as the result lives.
@@ -298,40 +267,6 @@ fn furnish(dir: &Path) -> Result<()> {
         Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
     }
     Ok(())
-}
-
-fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options: &Options) -> Result<Cluster> {
-    let groups = options.groups.or(Some(sizes.groups));
-    let clear_text = options.clear_text.then_some(true).or(before.as_ref().map_or(Some(false), |it| it.clear_text));
-    let cluster =
-        before.unwrap_or(Cluster { name: new_cluster_name(program)?, version: 1, groups, ..Cluster::default() });
-    if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
-        bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
-    }
-    let Cluster {
-        name, restore, drill, old_nodes, version, groups, memory, https, quiet_seconds, allow_origins, ..
-    } = cluster;
-    let allow_origins = if options.allow_origins.is_empty() { allow_origins } else { options.allow_origins.clone() };
-    // A certificate stays, since forgetting the option must not make a port take clear text from everyone.
-    let https = options.https.clone().or(https);
-    https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
-    let quiet_seconds = options.quiet_seconds.or(quiet_seconds);
-    let (memory, serve) = (options.memory.or(memory), options.serve.clone());
-    Ok(Cluster {
-        name,
-        restore,
-        drill,
-        old_nodes,
-        version,
-        groups,
-        https,
-        clear_text,
-        allow_origins,
-        quiet_seconds,
-        memory,
-        serve,
-        ..Cluster::default()
-    })
 }
 
 struct Running {
@@ -436,8 +371,17 @@ impl Running {
     /// Waits for the first gateway or front, and sends it the seeds. False if a signal came first.
     fn get_ready(&mut self, base: &str, seeds: &[Request], dir: &Path) -> Result<bool> {
         for request in [&Request::get("/healthz")].into_iter().chain(seeds) {
+            let mut hint_at = Some(Instant::now() + SLOW_START);
             let is_answered = |running: &Running| {
-                let Some((status, body)) = request.send(base, &running.settings)? else { return Ok(false) };
+                let (status, body) = match request.send(base, &running.settings)? {
+                    Attempt::Answered(status, body) => (status, body),
+                    Attempt::ToBeRepeated(why) => {
+                        if hint_at.take_if(|time| *time < Instant::now()).is_some() {
+                            eprintln!("`{}` is being sent again, since {why}", request.request);
+                        }
+                        return Ok(false);
+                    }
+                };
                 ensure!((200..300).contains(&status), "`{}` was answered with {status}: {body}", request.request);
                 Ok(true)
             };

@@ -92,7 +92,9 @@ impl Correction {
                 of_page(env.config.layout.tier_with(role), hashes)
             }
             Correction::DeleteRetired { table, .. } if !env.is_retired_state(*table) => None,
-            Correction::DeleteRetired { replica, hashes, .. } | Correction::SpareOldErasures { replica, hashes } => {
+            Correction::DeleteRetired { replica, hashes, .. }
+            | Correction::SpareOldErasures { replica, hashes }
+            | Correction::CountWorkflows { replica, hashes } => {
                 of_page(env.config.layout.shard_and_index(*replica)?.0.tier, hashes)
             }
             Correction::LookFor(take) => of_counter(take.table, &take.key),

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
 use super::calendar::{Calendar, Kind};
+use super::census::{Census, version_of};
 use super::fold_counts::{FoldAt, count_fold};
 use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
@@ -55,6 +56,7 @@ pub struct SuspendedSet {
     /// Up to 1,000 of the suspended workflows that are awaiting their version, errored or stuck at a call, as they were
     /// last seen.
     pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
+    pub census: Census,
 }
 
 /// What others must know of a suspended workflow without looking at it.
@@ -81,6 +83,7 @@ impl SuspendedSet {
                 .map(|(kind, state)| Calendar::new(kind, home, state)),
             deadline_leads: from.deadline_leads.clone(),
             troubled: BTreeMap::new(),
+            census: Census::default(),
         }
     }
 
@@ -88,6 +91,7 @@ impl SuspendedSet {
     pub fn put(&mut self, cx: &mut Context, reminder: Reminder, name: &Key, journal: StoredJournal, claims: Claims) {
         let id @ WorkflowId { number, partition } =
             WorkflowId { number: reminder.workflow, partition: partition_of(name) };
+        self.count_move(cx, id, &journal.bytes, 1);
         self.set_entry(cx, id, Some(DirectoryEntry { partition, work: reminder.work, notes: journal.notes }));
         cx.proposer.put(Name::Journal(partition, number).key(cx.disk, 0), &journal.bytes);
         for ((table, key), lock) in claims.locks {
@@ -105,6 +109,7 @@ impl SuspendedSet {
         let WorkflowId { number, partition } = id;
         let work = self.locate(cx, id).map_or(0, |entry| entry.work);
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
+        self.count_move(cx, id, &journal.bytes, -1);
         cx.proposer.change(&Change::Journal(id, &journal.bytes));
         cx.proposer.remove(Name::Journal(partition, number).key(cx.disk, 0));
         self.set_entry(cx, id, None);
@@ -121,6 +126,17 @@ impl SuspendedSet {
         let mut entry = self.locate(cx, id).expect("a suspended workflow is in the directory");
         entry.notes.owes = false;
         self.set_entry(cx, id, Some(entry));
+    }
+
+    /// Tells the census of a workflow that is about to enter the set, for a `change` of 1, or to leave it, for -1.
+    fn count_move(&mut self, cx: &Context, id: WorkflowId, journal: &[u8], change: i64) {
+        // A forced recovery can leave one workflow both in memory and in the set, where it is counted already.
+        if !self.census.has_begun() || change > 0 && self.may_be_miscounted && self.journal(cx, id).is_some() {
+            return;
+        }
+        let hash = u64::from(hash_of(&Name::Suspended(self.home, id.number).key(cx.disk, 0)));
+        let position = hash - hashes(&(self.home..self.home + 1)).start;
+        version_of(journal).into_iter().for_each(|version| self.census.note_move(position, version, change));
     }
 
     fn resize(&mut self, cx: &mut Context, change: i64, work: usize) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::OperationId;
-use crate::{Bytes, Checklist, Increment, NodeId, Reconciliation, RoleId, StepId, TableId};
+use crate::{Bytes, Checklist, Increment, NodeId, Reconciliation, RoleId, StepId, TableId, Version};
 
 /// Corrections that are sent together. Each is carried out by the leader of its key's group, and may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub enum Correction {
     DeleteRetired { table: TableId, replica: NodeId, hashes: Range<u64> },
     /// Records, for the first erasures of format 23 or earlier that have these hashes, that they need reach no further state.
     SpareOldErasures { replica: NodeId, hashes: Range<u64> },
+    /// Asks the group of this replica's role that has the first of these hashes how many workflows it has of each version.
+    CountWorkflows { replica: NodeId, hashes: Range<u64> },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -125,6 +127,11 @@ pub enum Finding {
     /// So many stored keys were changed, up to the hash `end`.
     Swept {
         count: u64,
+        end: u64,
+    },
+    /// The workflows of a group whose hashes reach up to `end`. There are no `counts` while its leader is still counting.
+    Workflows {
+        counts: Option<Vec<(Version, u64)>>,
         end: u64,
     },
 }

@@ -2,7 +2,9 @@
 
 mod output;
 
+use crate::acting;
 use crate::cluster::Existing;
+use crate::rollout::Running;
 use crate::terminal::printable;
 use anyhow::{Context, Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
@@ -12,6 +14,9 @@ use output::{Output, Progress};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
+
+/// The field that marks a line which was read while another version could still change its state.
+pub const UNSETTLED: &str = "unsettled";
 
 const HELD: &str =
     "a shard is held, and may have forgotten an erasure. It gives no erasable state until `becalm resume`";
@@ -29,7 +34,7 @@ pub struct Args {
     /// A new file to write, in place of standard output. If the command is cut short, run it again to go on
     #[arg(long, value_name = "FILE")]
     to: Option<PathBuf>,
-    /// A version of the program that the nodes carry [default: their newest]
+    /// A version of the program that the nodes carry [default: the newest that has the state]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
     /// Give up when nothing more could be read for this long
@@ -40,12 +45,22 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let loaded = crate::deployed::program(&admin, args.program.as_deref())?;
+    let loaded = crate::deployed::program_with_state(&admin, args.program.as_deref(), &args.state)?;
     let program = &loaded.program;
     let state = program.states.iter().find(|state| state.name == args.state).with_context(|| {
         let names = Vec::from_iter(program.states.iter().map(|state| format!("`{}`", state.name)));
         format!("the program has no state `{}`. It has: {}", args.state, names.join(", "))
     })?;
+
+    // This comes before the first key is read, since a workflow may change a key after that, and end before anyone asks.
+    let is_unsettled = acting::may_be_changed_by_another_version(&Running::even_while_moving(&admin)?, state.table)?;
+    if is_unsettled {
+        eprintln!(
+            "note: another version of the program may yet change `{}`, so each line has `\"{UNSETTLED}\":true`, and `becalm send` \
+             will not copy it",
+            state.name
+        );
+    }
 
     // A position is a hash, so it means something only under the same seed. A restore keeps that, and the name.
     let subject = format!(
@@ -98,6 +113,9 @@ pub fn run(args: Args) -> Result<()> {
             let mut lines = String::new();
             for (key, outcome) in &page.keys {
                 lines += &printable(&line(program, state, key, outcome).context(unreadable)?);
+                if is_unsettled {
+                    lines.insert_str(lines.len() - 1, &format!(r#","{UNSETTLED}":true"#));
+                }
                 lines.push('\n');
             }
             progress = Progress {

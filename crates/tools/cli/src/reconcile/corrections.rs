@@ -29,7 +29,7 @@ pub type Lines = (Reconciliation, Vec<Line>);
 pub struct Once<'p> {
     pub step: &'p Step,
     pub role: RoleId,
-    key: &'p Expr,
+    pub key: &'p Expr,
     identity: &'p [Expr],
     pub later: Vec<&'p Step>,
 }
@@ -131,7 +131,7 @@ pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: Input) -> Resul
     let fits = |_, it: &State| matches!(it.kind, StateKind::Ordered { .. }) || waits::is_a_flag(it);
     let (_, state) = state(program, "`Ordered` state or `Flag`", name, fits)?;
     let StateKind::Ordered { ty, .. } = &state.kind else { return waits::flags(program, state, file) };
-    let columns = [key_column(program, state.role), Column { name: name.into(), ty: ty.clone() }];
+    let columns = [key_column(program, state.role), Column::computed(name, ty)];
     let (rows, mut first) = (file.read(program, &columns, &[Subject::Key(state.role)])?, HashMap::new());
     let mut lines = Vec::new();
     for row in &rows {
@@ -161,7 +161,7 @@ pub fn counter_state<'p>(program: &'p Program, name: &str) -> Result<&'p State> 
 
 pub fn counts(loaded: &Loaded, name: &str, file: Input) -> Result<Lines> {
     let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
-    let number = |name: &str| Column { name: name.into(), ty: Type::Int(Some((0, i64::MAX))) };
+    let number = |name: &str| Column::new(name, Type::Int(Some((0, i64::MAX))));
     let columns = [key_column(program, state.role), number("seen"), number("unsold")];
     let (rows, mut first) = (file.read(program, &columns, &[Subject::Key(state.role)])?, HashMap::new());
     let mut lines = Vec::new();
@@ -209,14 +209,14 @@ pub fn no_such<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a str>)
 
 pub fn key_column(program: &Program, role: RoleId) -> Column {
     let role = &program.roles[role];
-    Column { name: role.key_name.clone(), ty: role.key.clone() }
+    Column::computed(&role.key_name, &role.key)
 }
 
 /// The column for a part of a `once`, which is named as the program spells that.
 fn column(Loaded { program, source, .. }: &Loaded, part: &Expr) -> Column {
     match part.kind {
-        ExprKind::Var(id) => Column { name: program.variables[id].name.clone(), ty: program.variables[id].ty.clone() },
-        _ => Column { name: source.text[part.span.start..part.span.end].into(), ty: part.ty.clone() },
+        ExprKind::Var(id) => Column::computed(&program.variables[id].name, &program.variables[id].ty),
+        _ => Column::computed(&source.text[part.span.start..part.span.end], &part.ty),
     }
 }
 
@@ -310,4 +310,22 @@ show |> read title[pad] as now ordered "others are writing" |> reply now
     let longest = (2 << 20) - 32;
     assert_eq!(set(longest), Ok(1));
     assert!(set(longest + 1).is_err_and(|it| it.contains("nothing was changed, because line 2")));
+}
+
+#[test]
+fn a_key_or_a_value_that_the_program_computes_may_be_outside_its_range() {
+    let folder = tempfile::tempdir().unwrap();
+    let (program, file) = (folder.path().join("desk.calm"), folder.path().join("lines.csv"));
+    let text = r#"
+role Desk by loan: Text(1..9, "a-z"), replicas 3
+state returned at Desk: Flag
+state days at Desk: Ordered<Int(0..9)> = 0
+state tools at Desk: Bounded
+"#;
+    std::fs::write(&program, text).unwrap();
+    std::fs::write(&file, "loan,returned,days,seen,unsold\nada/drill,true,10,1,-1\n").unwrap();
+    let (loaded, input) = (crate::load::load(&program).unwrap(), Input { path: &file, admin: None });
+    assert_eq!(values(&loaded, "returned", input).unwrap()[0].shown, r#""ada/drill""#);
+    assert_eq!(values(&loaded, "days", input).unwrap()[0].shown, r#""ada/drill" 10"#);
+    assert!(counts(&loaded, "tools", input).is_err_and(|it| format!("{it:#}").contains("for `unsold`")));
 }

@@ -19,6 +19,8 @@ use super::Bulk;
 use super::corrections::{self, bytes, counter_state, key_column, onces};
 use super::input::{Input, Subject};
 use super::sheet::{self, Column};
+use crate::load::Loaded;
+use crate::rollout::Running;
 use crate::terminal::printable;
 
 #[derive(clap::Args)]
@@ -43,10 +45,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (bulk, cluster) = (&args.bulk, args.bulk.cluster.load()?);
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
+    let loaded = crate::deployed::program_with_state(&admin, bulk.program.as_deref(), &bulk.name)?;
+    let versions = crate::acting::versions(&Running::even_while_moving(&admin)?)?;
     let (key_name, lines) = corrections::counters(&loaded, &bulk.name, bulk.input(&admin))?;
     let (state, held) = (counter_state(&loaded.program, &bulk.name)?, held_shards(&admin.ask_all()));
-    let recount = Recount { admin: &admin, held: &held, program: &loaded.program, state };
+    let recount = Recount { admin: &admin, held: &held, program: &loaded.program, versions: &versions, state };
     let counted =
         args.increments.as_deref().map(|path| recount.read(Input { path, ..bulk.input(&admin) })).transpose()?;
     if args.only_listed {
@@ -90,12 +93,16 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Names the forgotten increments of unfinished workflows, in each state that this `once` adds to. It must come before the bars:
 /// a workflow that ends after them has shown no answer there, and is gone when the counters are compared.
-pub fn name_unfinished(admin: &Admin, held: &[HeldShard], program: &Program, once: StepId) -> Result<()> {
-    let barred = program.requests.iter().flat_map(|request| onces(&request.flow)).filter(|it| it.step.id == once);
-    let merges =
-        barred.flat_map(|it| it.later).filter_map(|it| if let Op::Merge(it) = &it.op { Some(it) } else { None });
-    let states = BTreeSet::from_iter(merges.map(|it| it.state)).into_iter().map(|it| &program.states[it]);
-    for state in states.filter(|it| matches!(it.kind, StateKind::Bounded)) {
+pub fn name_unfinished(admin: &Admin, held: &[HeldShard], versions: &[Loaded], once: StepId) -> Result<()> {
+    let mut states = BTreeMap::new();
+    for Loaded { program, .. } in versions {
+        let barred = program.requests.iter().flat_map(|request| onces(&request.flow)).filter(|it| it.step.id == once);
+        for step in barred.flat_map(|it| it.later) {
+            let Op::Merge(merge) = &step.op else { continue };
+            states.entry(program.states[merge.state].table).or_insert((program, &program.states[merge.state]));
+        }
+    }
+    for (program, state) in states.into_values().filter(|it| matches!(it.1.kind, StateKind::Bounded)) {
         let forgotten = admin.forgotten_increments_of_workflows(held, state.table)?;
         if !forgotten.is_empty() {
             eprint!(
@@ -103,7 +110,7 @@ pub fn name_unfinished(admin: &Admin, held: &[HeldShard], program: &Program, onc
                  count, and to the file for `--increments`, even if those workflows end first ({}):\n{}",
                 state.name,
                 forgotten.len(),
-                Recount { admin, held, program, state }.as_csv(&forgotten)?
+                Recount { admin, held, program, versions, state }.as_csv(&forgotten)?
             );
         }
     }
@@ -119,6 +126,8 @@ struct Recount<'a> {
     admin: &'a Admin<'a>,
     held: &'a [HeldShard],
     program: &'a Program,
+    /// All that can still act.
+    versions: &'a [Loaded],
     state: &'a State,
 }
 
@@ -126,21 +135,27 @@ struct Recount<'a> {
 type Counted = HashMap<(Bytes, Bytes, u64), usize>;
 
 impl Recount<'_> {
-    /// The type of each identity by which the program adds to the state.
+    /// The type of each identity by which any version adds to the state.
     fn identity_types(&self) -> BTreeSet<Type> {
-        let steps = self.program.requests.iter().flat_map(|request| request.flow.all_steps());
-        let merges = steps.filter_map(|step| if let Op::Merge(merge) = &step.op { Some(merge) } else { None });
-        let merges = merges.chain(self.program.rules.iter().map(|rule| &rule.merge));
-        let own = merges.filter(|merge| self.program.states[merge.state].table == self.state.table);
-        own.filter_map(|merge| Some(merge.identity.as_ref()?.ty.erased())).collect()
+        let of_version = |program: &Program| {
+            let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+            let merges = steps.filter_map(|step| if let Op::Merge(merge) = &step.op { Some(merge) } else { None });
+            let merges = merges.chain(program.rules.iter().map(|rule| &rule.merge));
+            let own = merges.filter(|merge| program.states[merge.state].table == self.state.table);
+            Vec::from_iter(own.filter_map(|merge| Some(merge.identity.as_ref()?.ty.erased())))
+        };
+        // An enum is known only to its own version.
+        let has_no_enum = |it: &Loaded, ty: &Type| !it.program.any_part(ty, &mut |part| matches!(part, Type::Enum(_)));
+        let earlier =
+            self.versions.iter().flat_map(|it| of_version(&it.program).into_iter().filter(|ty| has_no_enum(it, ty)));
+        of_version(self.program).into_iter().chain(earlier).collect()
     }
 
     /// Gives the line of each increment.
     fn read(&self, file: Input) -> Result<Counted> {
         let (program, types) = (self.program, self.identity_types());
-        let column = |name: &str, ty| Column { name: name.into(), ty };
-        let amount = column("amount", Type::Int(Some((0, i64::MAX))));
-        let columns = [key_column(program, self.state.role), column("identity", Type::Text(None)), amount];
+        let amount = Column::new("amount", Type::Int(Some((0, i64::MAX))));
+        let columns = [key_column(program, self.state.role), Column::new("identity", Type::Text(None)), amount];
         let rows = sheet::read_even_if_empty(program, file.path, &columns)?;
         // Any other identity is written as JSON or as a variant, which no spreadsheet changes.
         let plain = types.iter().find(|ty| matches!(ty, Type::Text(_) | Type::Int(_)));

@@ -39,11 +39,7 @@ pub fn calls(existing: &Existing, patience: Duration, awaits_old_cluster: bool) 
 pub fn answers(existing: &Existing, file: &Path) -> Result<()> {
     let body = Type::Option(Box::new(Type::Text(None)));
     let columns = [(KEY, Type::Text(None)), ("status", Type::Int(Some((200, 599)))), ("body", body)];
-    let rows = sheet::read_even_if_empty(
-        &Program::default(),
-        file,
-        &columns.map(|(name, ty)| Column { name: name.into(), ty }),
-    )?;
+    let rows = sheet::read_even_if_empty(&Program::default(), file, &columns.map(|(name, ty)| Column::new(name, ty)))?;
     if rows.is_empty() {
         println!("The file lists no call.");
         return Ok(());

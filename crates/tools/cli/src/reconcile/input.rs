@@ -1,7 +1,8 @@
 //! Reads an operator's file, and compares its keys with those that the cluster stores, before anything is changed.
 //!
 //! A correction of the wrong key succeeds, and leaves the right one to be sold or paid for again. A key that the cluster does not
-//! know may only have been forgotten, so that gets a warning. One that also looks [damaged](super::damage) is refused.
+//! know may only have been forgotten, so that gets a warning. One that also looks [damaged](super::damage), or is outside its
+//! range, is refused.
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -75,6 +76,14 @@ impl Input<'_> {
                 let doubt = comparison.doubt(&cell, &row.label).filter(|_| !row.cells[at].starts_with('"'));
                 doubted.extend(doubt.map(|doubt| format!("{}, {doubt}", place())));
                 unknown.extend((matches!(subjects[at], Subject::Key(_)) && !comparison.is_known(&cell)).then(place));
+            }
+        }
+        for row in rows {
+            for &(at, ref reason) in &row.out_of_range {
+                let is_known =
+                    comparisons.get(at).zip(text_of(&row.values[at])).is_some_and(|(all, it)| all.is_known(&it));
+                let (line, cell, name) = (row.line, &row.cells[at], &columns[at].name);
+                doubted.extend((!is_known).then(|| format!("line {line} has {cell:?} for `{name}`: {reason}")));
             }
         }
         let path = self.path.display();

@@ -29,9 +29,9 @@ pub fn delete(existing: &Existing, name: &str) -> Result<()> {
             without_it.extend(becalm_emit::workflow_versions(&program).iter().map(|it| it.1));
         }
     }
-    let listing = admin.listing().context("nothing was deleted")?;
+    let in_flight = admin.workflow_versions(crate::acting::PATIENCE).context("nothing was deleted")?;
     ensure!(
-        listing.leaderless.is_empty() && listing.workflows.iter().all(|(_, it)| without_it.contains(&it.version)),
+        in_flight.is_subset(&without_it),
         "nothing was deleted, since workflows that may use `{name}` may be in flight: see `becalm workflows`"
     );
     let count = admin.delete_retired(table).context("it is safe to run this again")?;

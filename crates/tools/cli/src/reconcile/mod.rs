@@ -8,6 +8,7 @@ mod input;
 mod leftovers;
 pub mod needed;
 mod records;
+mod repeats;
 pub mod sheet;
 mod waits;
 
@@ -15,9 +16,10 @@ pub use corrections::onces_of;
 
 use crate::cluster::Existing;
 use crate::load::Loaded;
+use crate::rollout::Running;
 use crate::terminal::printable;
 use anyhow::{Result, bail, ensure};
-use becalm_ir::Program;
+use becalm_ir::{Op, Program, Step};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::reconcile::{
     ChecklistChange, Correction, Finding, OLD_CLUSTER, Obstacle, Reconciliation, STATEMENT, STATEMENT_OPTION, Waivers,
@@ -131,7 +133,7 @@ struct Bulk {
     name: String,
     /// A CSV file whose first line names the columns as the program does. Other columns are ignored
     file: PathBuf,
-    /// A version of the program that the nodes carry [default: their newest]
+    /// A version of the program that the nodes carry [default: the newest that has NAME]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
     /// Do not compare the file's keys with the cluster's, since you know that no spreadsheet has changed them
@@ -157,14 +159,27 @@ pub fn run(args: Args) -> Result<()> {
         Command::Abandon(cluster) => in_flight::abandon(&cluster),
         Command::Takes { cluster, program } => takes(&cluster, program),
         Command::Bar { bulk, once } => {
-            correct(&bulk, OpenTakes::default(), |loaded, name, file| corrections::bars(loaded, name, once, file))
+            let least = once.map_or(1, std::num::NonZeroUsize::get);
+            let has_it = |it: &Program| onces_of(it).filter(|(request, _)| request.name == bulk.name).count() >= least;
+            correct(&bulk, OpenTakes::default(), has_it, |loaded, name, file| {
+                corrections::bars(loaded, name, once, file)
+            })
         }
-        Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
-        Command::Erase(bulk) => correct(&bulk, OpenTakes::default(), corrections::erasures),
+        Command::Sealed(bulk) => {
+            let seals = |it: &Program, step: &Step| matches!(step.op, Op::Seal { state, .. } if it.states[state].name == bulk.name);
+            let seals_it = |it: &Program| onces_of(it).flat_map(|(_, once)| once.later).any(|step| seals(it, step));
+            correct(&bulk, OpenTakes::default(), seals_it, corrections::marks)
+        }
+        Command::Erase(bulk) => {
+            let erases_it = |it: &Program| it.erasures().any(|(role, _)| it.roles[role].name == bulk.name);
+            correct(&bulk, OpenTakes::default(), erases_it, corrections::erasures)
+        }
         Command::Waits { cluster, name } => waits::list(&cluster, &name),
         Command::Set(bulk) => set(&bulk),
         Command::Counters(args) => counters::run(args),
-        Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
+        Command::Lower { bulk, takes } => {
+            correct(&bulk, takes, |it| corrections::counter_state(it, &bulk.name).is_ok(), corrections::counts)
+        }
         Command::Spare(cluster) => leftovers::spare(&cluster),
         Command::Delete { cluster, name, .. } => leftovers::delete(&cluster, &name),
     }
@@ -221,7 +236,7 @@ fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
 fn set(bulk: &Bulk) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
+    let loaded = crate::deployed::program_with_state(&admin, bulk.program.as_deref(), &bulk.name)?;
     let lines = corrections::values(&loaded, &bulk.name, bulk.input(&admin))?;
     let state = loaded.program.states.iter().find(|it| it.name == bulk.name).expect("its values have been read");
     let (held, receipt) = (held_shards(&admin.ask_all()), Reconciliation::Counts(state.table));
@@ -246,11 +261,18 @@ fn set(bulk: &Bulk) -> Result<()> {
 }
 
 /// Reads the whole file before it sends anything, and then prints a row for each line. The held shards get a receipt at the end.
-fn correct(bulk: &Bulk, takes: OpenTakes, read: impl Fn(&Loaded, &str, Input) -> Result<Lines>) -> Result<()> {
+/// They are `read` by the newest version that `fits`.
+fn correct(
+    bulk: &Bulk,
+    takes: OpenTakes,
+    fits: impl Fn(&Program) -> bool,
+    read: impl Fn(&Loaded, &str, Input) -> Result<Lines>,
+) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
+    let loaded = crate::deployed::program_that(&admin, bulk.program.as_deref(), fits)?;
     let (reconciliation, lines) = read(&loaded, &bulk.name, bulk.input(&admin))?;
+    let versions = crate::acting::versions(&Running::even_while_moving(&admin)?)?;
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
     let mut held = held_shards(&admin.ask_all());
     if let Reconciliation::Counts(_) = reconciliation {
@@ -260,12 +282,12 @@ fn correct(bulk: &Bulk, takes: OpenTakes, read: impl Fn(&Loaded, &str, Input) ->
         obstacles.all.retain(|it| !matches!(it, Obstacle::RefusedCounts { .. }));
         obstacles.refuse("nothing was lowered. More units may yet be sold or given back, so count again afterwards")?;
         held = obstacles.held;
-        for request in needed::changing(&loaded.program, &bulk.name) {
+        for request in BTreeSet::from_iter(versions.iter().flat_map(|it| needed::changing(&it.program, &bulk.name))) {
             eprintln!("note: each `{request}` that your count includes must be barred, or its repeat counts again");
         }
     }
     if let Reconciliation::Bars(once) = reconciliation {
-        counters::name_unfinished(&admin, &held, &loaded.program, once)?;
+        counters::name_unfinished(&admin, &held, &versions, once)?;
     }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
     let mut overheld = BTreeSet::new();
@@ -287,9 +309,9 @@ fn correct(bulk: &Bulk, takes: OpenTakes, read: impl Fn(&Loaded, &str, Input) ->
     })?;
     let totals = Vec::from_iter(totals.iter().map(|(result, count)| format!("{count} {result}")));
     eprintln!("Lines: {}.", if totals.is_empty() { "none".into() } else { totals.join(", ") });
-    let may_have_called = held.iter().any(|it| it.runs_workflows && !it.is_drill)
-        && needed::follows_calls(&loaded.program, reconciliation);
-    if needed::follows_calls(&loaded.program, reconciliation) {
+    let follows_calls = versions.iter().any(|it| needed::follows_calls(&it.program, reconciliation));
+    let may_have_called = follows_calls && held.iter().any(|it| it.runs_workflows && !it.is_drill);
+    if follows_calls {
         eprintln!("{}", needed::REFUNDS);
     }
     if let Some(left) = may_have_called.then(|| admin.await_end_of_quiet_time()).flatten() {
@@ -331,7 +353,14 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("not_held", "its shard is not held, so change it by the program's own request".into())
         }
         (Finding::Gone, _) => ("gone", "it has expired or been erased, and stays so".into()),
-        (Finding::Checklist(_) | Finding::Increments { .. } | Finding::Added { .. } | Finding::Swept { .. }, _) => {
+        (
+            Finding::Checklist(_)
+            | Finding::Increments { .. }
+            | Finding::Added { .. }
+            | Finding::Swept { .. }
+            | Finding::Workflows { .. },
+            _,
+        ) => {
             unreachable!("no line of a file gets this")
         }
         (Finding::Done, _) => ("marked", "it takes nothing more, and will not be sealed again".into()),

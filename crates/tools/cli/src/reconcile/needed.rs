@@ -10,7 +10,7 @@ use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
 
 use super::corrections::onces;
-use super::waits;
+use super::{repeats, waits};
 use crate::cluster::Existing;
 use crate::load::Loaded;
 use crate::rollout::{self, Running};
@@ -20,23 +20,38 @@ use crate::versions;
 pub const REFUNDS: &str =
     "Refund no payment whose request is neither `barred` nor `answered`: its repeat would be confirmed with no money.";
 
-/// Those of each version that a node serves, and of each node's newest, which the forgotten time may have had too.
+/// Those of each version that can still act, or could in the forgotten time.
 pub fn by_cluster(existing: &Existing, admin: &Admin) -> Result<Vec<Needed>> {
-    let (running, mut all) = (Running::even_while_moving(admin)?, BTreeMap::new());
-    for version in BTreeSet::from_iter(newest(&running).into_iter().chain(running.served())) {
-        let loaded = running.load(version)?;
+    let (running, mut all) = (Running::even_while_moving(admin)?, Vec::new());
+    // A backup is one cut of all shards, so a restore forgets a request's answer together with all that it has stored.
+    let is_restored = |it: &becalm_node::Status| it.held.is_none() || it.is_founded_by_restore;
+    let is_a_cut = admin.cluster.restore.is_some() && admin.ask_all().iter().flatten().all(is_restored);
+    for loaded in crate::acting::versions(&running)? {
         // No node is named after a role that an edit has added. Only a version from before the founding has no layout.
         let layout = loaded.layout_in(admin.cluster).ok();
         let host = |role| {
             layout.as_ref().and_then(|it| it.roles_in(it.tier_with(role as u16)).next()).map_or(role, usize::from)
         };
-        all.extend(
-            by_program(&loaded.program, host)
-                .into_iter()
-                .map(|it| ((it.reconciliation, it.only_after, it.name.clone(), it.role.clone()), it)),
-        );
+        add_earlier(&mut all, by_program(&loaded.program, host, is_a_cut));
     }
+    let by_key = |it: Needed| ((it.reconciliation, it.only_after, it.name.clone(), it.role.clone()), it);
+    let all = BTreeMap::from_iter(all.into_iter().map(by_key));
     Ok(later_version(existing, &running)?.map(upgrade_to).into_iter().chain(all.into_values()).collect())
+}
+
+/// Adds what an earlier version needs to `all` that later ones do. What has been renamed keeps its later name.
+fn add_earlier(all: &mut Vec<Needed>, earlier: Vec<Needed>) {
+    let of_later = all.len();
+    for need in earlier {
+        let is_the_same = |it: &&mut Needed| {
+            (it.reconciliation, it.only_after, &it.role) == (need.reconciliation, need.only_after, &need.role)
+                && (it.reconciliation.is_some() || it.name == need.name)
+        };
+        match all[..of_later].iter_mut().find(is_the_same) {
+            Some(later) => later.risk = later.risk.take().or(need.risk),
+            None => all.push(need),
+        }
+    }
 }
 
 fn newest(running: &Running) -> BTreeSet<u64> {
@@ -100,8 +115,8 @@ fn upgrade_to(version: u64) -> Needed {
     }
 }
 
-/// `host` gives a role whose nodes run the given one.
-fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed> {
+/// `host` gives a role whose nodes run the given one. If what is left `is_a_cut`, no effect has outlasted its request's answer.
+fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId, is_a_cut: bool) -> Vec<Needed> {
     let mut all = Vec::new();
     let is_recounted = |counter| {
         let mut steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
@@ -131,6 +146,7 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed>
             }));
             if !added_to.is_empty()
                 || once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. }))
+                || !is_a_cut && repeats::may_store_more(program, request, once)
             {
                 let name = &request.name;
                 let (suffix, option) = if onces.len() > 1 {
@@ -249,7 +265,7 @@ mod tests {
     #[test]
     fn each_call_take_seal_and_erasure_needs_its_reconciliation_at_the_role_that_could_forget_it() {
         let needed = |text| {
-            let all = by_program(&becalm_resolve::resolve(text).unwrap(), |role| role);
+            let all = by_program(&becalm_resolve::resolve(text).unwrap(), |role| role, true);
             Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
         };
         let hall = r#"
@@ -298,5 +314,41 @@ lend
   |> done
 "#;
         assert_eq!(needed(loans), "waits:returned at Shelf, waits:signed at Desk");
+    }
+
+    #[test]
+    fn a_forced_recovery_needs_a_bar_wherever_a_repeat_could_store_something_else() {
+        let needs_a_bar = |steps: &str| {
+            let text = format!(
+                r#"role Desk by user: Text, replicas 3  role Book by user: Text, replicas 3
+                setting rate: Int = 1
+                state log at Book: Set<Int>  state ids at Book: Set<Text>  state stopped at Book: Flag
+                state near at Desk: Ordered<Int> = 0  state far at Book: Ordered<Int> = 0
+                request note(user: Text, n: Int, at: Int from now ordered "a", id: Text from random) = POST "/{{user}}"
+                note |> once n at Desk[user] |> {steps} |> reply at"#
+            );
+            let program = becalm_resolve::resolve(&text).unwrap();
+            let needs = |is_a_cut| by_program(&program, |role| role, is_a_cut).iter().any(|it| it.name == "bar:note");
+            assert!(!needs(true), "{steps}");
+            needs(false)
+        };
+        let read = r#"read log[user] as all ordered "a race""#;
+        for steps in [
+            "merge at into log[user]",
+            "let later = at + 1 |> merge n into log[user] for it in [later]",
+            "merge n * rate into log[user]",
+            &format!("{read} |> merge count(all) into log[user]"),
+            &format!("{read} |> if n in all => merge 0 into log[user] |> reply 0\n |> merge 1 into log[user]"),
+            r#"fold far[user] from old to new = old + n ordered "a race""#,
+        ] {
+            assert!(needs_a_bar(steps), "{steps}");
+        }
+        for steps in [
+            "merge n + 1 into log[user] |> merge id into ids[user]",
+            &format!("{read} |> merge n into log[user] |> merge 1 into log[user]"),
+            r#"fold near[user] from old to new = old + n ordered "a race""#,
+        ] {
+            assert!(!needs_a_bar(steps), "{steps}");
+        }
     }
 }

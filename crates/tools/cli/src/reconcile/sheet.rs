@@ -12,6 +12,18 @@ use std::path::Path;
 pub struct Column {
     pub name: String,
     pub ty: Type,
+    /// Whether the program can compute such values. Ranges bind only what clients send, so these may lie outside theirs.
+    pub is_computed: bool,
+}
+
+impl Column {
+    pub fn new(name: &str, ty: Type) -> Column {
+        Column { name: name.into(), ty, is_computed: false }
+    }
+
+    pub fn computed(name: &str, ty: &Type) -> Column {
+        Column { is_computed: true, ..Column::new(name, ty.clone()) }
+    }
 }
 
 pub struct Row {
@@ -23,6 +35,8 @@ pub struct Row {
     pub cells: Vec<String>,
     /// The first cell that is not empty, in any column.
     pub label: String,
+    /// The index of each value that is outside its range, with the reason.
+    pub out_of_range: Vec<(usize, String)>,
 }
 
 /// Spreadsheets use semicolons or tabs in many countries. A file of one column fits all three, and is read by the last.
@@ -114,12 +128,21 @@ impl Sheet<'_> {
         );
         self.check_width(record)?;
         let cells = Vec::from_iter(self.places.iter().map(|&at| record.cells.get(at).cloned().unwrap_or_default()));
-        let value = |(column, cell): (&Column, &String)| {
-            value(self.program, &column.ty, cell)
-                .with_context(|| format!("line {line} has {cell:?} for `{}`", column.name))
-        };
+        let (mut values, mut out_of_range) = (Vec::new(), Vec::new());
+        for (column, cell) in self.columns.iter().zip(&cells) {
+            let read = value(self.program, &column.ty, cell).or_else(|error| {
+                match column.is_computed.then(|| value(self.program, &column.ty.erased(), cell)) {
+                    Some(Ok(value)) => {
+                        out_of_range.push((values.len(), format!("{error:#}")));
+                        Ok(value)
+                    }
+                    _ => Err(error),
+                }
+            });
+            values.push(read.with_context(|| format!("line {line} has {cell:?} for `{}`", column.name))?);
+        }
         let label = record.cells.iter().find(|cell| !cell.trim().is_empty()).cloned().unwrap_or_default();
-        Ok(Row { line, values: self.columns.iter().zip(&cells).map(value).collect::<Result<_>>()?, cells, label })
+        Ok(Row { line, values, cells, label, out_of_range })
     }
 
     /// Whether the record names the columns, in any order. One name alone may be a value, unless it is all that a header has.
@@ -165,7 +188,7 @@ impl Sheet<'_> {
         let passes_for_a_row = |it: &&Record| {
             (self.is_ragged || it.cells.len() == self.header.cells.len())
                 && (!is_spaced(it) || is_spaced(&self.header))
-                && (self.is_a_header(it) || self.row(it).is_ok())
+                && (self.is_a_header(it) || self.row(it).is_ok_and(|row| row.out_of_range.is_empty()))
         };
         let lines = record.line_by_line(self.separator);
         ensure!(
@@ -250,7 +273,7 @@ mod tests {
 
     fn read(text: &str) -> Result<Vec<(usize, String, i64)>, String> {
         let columns = [("key", Type::Text(None)), ("unsold", Type::Int(Some((0, 1000))))];
-        let columns = columns.map(|(name, ty)| Column { name: name.into(), ty });
+        let columns = columns.map(|(name, ty)| Column::new(name, ty));
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         let rows = super::read(&Program::default(), file.path(), &columns).map_err(|error| format!("{error:#}"))?;

@@ -8,12 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_ir::{Lattice, Op, Program, State, StateKind, Type};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::key;
-use becalm_operate::reconcile::{Correction, Needed, Reconciliation};
+use becalm_operate::reconcile::{Awaited, Correction, Needed, Reconciliation};
 
 use super::corrections::{Line, bytes, key_column, line, no_such};
 use super::input::{Input, Subject};
 use super::sheet::{self, Column};
 use crate::cluster::Existing;
+use crate::rollout::Running;
 
 /// The states on which some step waits with a deadline.
 pub fn awaited_states(program: &Program) -> Vec<&State> {
@@ -58,12 +59,12 @@ pub fn needed(state: &State, role: String) -> Needed {
 pub fn list(existing: &Existing, name: &str) -> Result<()> {
     let cluster = existing.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let program = crate::deployed::program(&admin, None)?.program;
+    let program = crate::deployed::program_with_state(&admin, None, name)?.program;
     // The deadline may be of an earlier version, so any state will do.
     let state = program.states.iter().find(|it| it.name == name);
     let state =
         state.with_context(|| no_such("state", name, awaited_states(&program).into_iter().map(|it| &*it.name)))?;
-    let (awaited, mut out) = (admin.awaited(name)?, csv::Writer::from_writer(std::io::stdout().lock()));
+    let (awaited, mut out) = (awaited(&admin, name)?, csv::Writer::from_writer(std::io::stdout().lock()));
     let answer = is_a_flag(state).then_some(name);
     out.write_record([&*program.roles[state.role].key_name, "waiting_workflows"].into_iter().chain(answer))?;
     for (hex, workflows) in &awaited.keys {
@@ -82,19 +83,39 @@ pub fn list(existing: &Existing, name: &str) -> Result<()> {
     Ok(())
 }
 
+/// The workflows that wait at the state of this name, whatever their own versions call it.
+fn awaited(admin: &Admin, name: &str) -> Result<Awaited> {
+    let versions = crate::acting::versions(&Running::even_while_moving(admin)?)?;
+    let states = || versions.iter().flat_map(|it| &it.program.states);
+    let table = states().find(|it| it.name == name).map(|it| it.table);
+    admin.awaited(&Vec::from_iter(states().filter(|it| Some(it.table) == table).map(|it| &*it.name).chain([name])))
+}
+
 /// Says how many workflows wait for each state that is yet to be reconciled.
 pub fn count(admin: &Admin, omission: &str, out: &mut impl Write) -> Result<()> {
     let Some(state) = omission.strip_prefix("waits:") else { return Ok(()) };
-    let awaited = admin.awaited(state)?;
+    let awaited = awaited(admin, state)?;
     writeln!(out, "Workflows that wait for `{state}`: {}.", awaited.workflows)?;
     Ok(awaited.gaps().iter().try_for_each(|gap| writeln!(out, "{gap}"))?)
 }
 
 /// A line for each key that the file says is raised. Nothing lowers a flag, so the others need none.
 pub fn flags(program: &Program, state: &State, file: Input) -> Result<Vec<Line>> {
-    let columns = [key_column(program, state.role), Column { name: state.name.clone(), ty: Type::Text(None) }];
+    let columns = [key_column(program, state.role), Column::new(&state.name, Type::Text(None))];
     let (mut lines, mut first) = (Vec::new(), BTreeMap::new());
-    for row in file.read(program, &columns, &[Subject::Key(state.role)])? {
+    let mut rows = sheet::read(program, file.path, &columns)?;
+    // A flag that was forgotten is stored nowhere, so only a workflow that waits for it shows that the program computes its key.
+    if let Some(admin) = file.admin.filter(|_| rows.iter().any(|row| !row.out_of_range.is_empty())) {
+        let awaited = awaited(admin, &state.name)?.keys;
+        for row in &mut rows {
+            let key = bytes(program, &columns[0].ty, &row.values[0]);
+            if awaited.contains_key(&String::from_iter(key.iter().map(|byte| format!("{byte:02x}")))) {
+                row.out_of_range.clear();
+            }
+        }
+    }
+    file.check(program, &columns, &[Subject::Key(state.role)], &rows)?;
+    for row in rows {
         // A spreadsheet writes these in capitals.
         let Ok(is_raised) = row.values[1].text().to_lowercase().parse::<bool>() else {
             bail!("nothing was changed, because line {} has neither `true` nor `false` for `{}`", row.line, state.name)

@@ -6,11 +6,16 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::Cluster;
 use becalm_ir::{Clause, Expr, ExprKind, Lattice, Op, Program, Request, State, StateId, StateKind, Type, VarId};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use serde_json::{Map, Value as Json};
 
 use super::columns::{EACH, Parameter};
 use super::dependence::{Binding, bindings, identity_of};
+use crate::acting;
+use crate::export::UNSETTLED;
+use crate::rollout::Running;
 
 #[derive(clap::Args, Default)]
 #[group(skip)]
@@ -45,10 +50,27 @@ impl Args {
         self.export_of.as_ref().map(find).transpose()
     }
 
+    /// An edit does not stop the workflows in flight, and whatever they store after the export would be missing from the copy.
+    pub fn check_workflows(&self, program: &Program, cluster: &Cluster) -> Result<()> {
+        let Some(State { name, table, .. }) = self.state(program)? else { return Ok(()) };
+        let admin = Admin::new(cluster, TIMEOUT)?;
+        let may_be_changed = match self.values_are_final {
+            true => acting::may_be_changed_by_a_workflow,
+            false => acting::may_be_changed_by_another_version,
+        };
+        ensure!(
+            !may_be_changed(&Running::even_while_moving(&admin)?, *table)?,
+            "nothing was sent, because workflows that may yet change `{name}` are in flight. `becalm workflows` lists them. \
+             Once they have ended, export it again"
+        );
+        Ok(())
+    }
+
     /// An export does not name its state, and cannot be judged without that.
     pub fn check_shape(&self, first: Option<Map<String, Json>>) -> Result<()> {
         let is_an_export = first.is_some_and(|it| {
-            let is_ours = |name: &String| ["key", "value", "sealed", "_line", "_error"].contains(&name.as_str());
+            let is_ours =
+                |name: &String| ["key", "value", "sealed", UNSETTLED, "_line", "_error"].contains(&name.as_str());
             it.contains_key("key") && it.contains_key("value") && it.keys().all(is_ours)
         });
         ensure!(
@@ -84,6 +106,10 @@ impl Args {
 
 impl Backfill {
     pub fn check(&self, row: &Json) -> Result<()> {
+        ensure!(
+            row.get(UNSETTLED).is_none(),
+            "it was exported while another version of the program could still change its state, so export that again"
+        );
         ensure!(
             !self.needs_a_seal || row.get("sealed").is_some(),
             "its key is not sealed, so its value can still change, and would then count twice"

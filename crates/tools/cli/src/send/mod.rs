@@ -87,6 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     })?;
     let destination = (!args.dry_run).then(|| args.destination(program, request, cluster.as_ref())).transpose()?;
 
+    cluster.iter().try_for_each(|cluster| args.backfill.check_workflows(program, cluster))?;
     let (input, size) = open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let lines = lines::Lines::new(input, args.encoding);
     let read = lines.bytes_read();

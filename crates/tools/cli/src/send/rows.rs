@@ -307,8 +307,8 @@ impl Each {
         (self.line, self.object) = (line, object);
         let elements = self.array().map(std::mem::take);
         self.elements = elements.with_context(|| format!("it has no array `{}`", self.field))?.into_iter();
-        let mut kept =
-            Json::Object(self.object.get("sealed").map(|_| ("sealed".into(), true.into())).into_iter().collect());
+        let marks = ["sealed", crate::export::UNSETTLED].into_iter().filter(|mark| self.object.get(mark).is_some());
+        let mut kept = Json::Object(marks.map(|mark| (mark.into(), true.into())).collect());
         for column in &self.columns {
             if let Some(value) = self.object.get(column) {
                 kept[column] = value.clone();

@@ -23,22 +23,23 @@ const LONG_KEY: &str = "they read a key of over 1,000 bytes (take it from your o
 const MOST_NAMED: usize = 10;
 
 impl Admin<'_> {
-    pub fn awaited(&self, state: &str) -> Result<Awaited> {
+    /// `names` are those that the state has in each version.
+    pub fn awaited(&self, names: &[&str]) -> Result<Awaited> {
         let mut awaited = Awaited::default();
         for (_, it) in self.examined_workflows()? {
-            awaited.add(state, it.workflow, it.waits_for, it.reading);
+            awaited.add(names, it.workflow, it.waits_for, it.reading);
         }
         Ok(awaited)
     }
 }
 
 impl Awaited {
-    fn add(&mut self, state: &str, workflow: u64, waits_for: WaitsFor, reading: Option<ListedKeys>) {
+    fn add(&mut self, names: &[&str], workflow: u64, waits_for: WaitsFor, reading: Option<ListedKeys>) {
         let mut note_gap = |reason| self.gaps.entry(reason).or_default().push(workflow);
         if waits_for == WaitsFor::Program {
             note_gap(NO_VERSION);
         }
-        let Some(reading) = reading.filter(|it| it.state == state) else { return };
+        let Some(reading) = reading.filter(|it| names.contains(&&*it.state)) else { return };
         let (cut, whole): (Vec<_>, Vec<_>) = reading.keys.into_iter().partition(|it| it.0.ends_with("..."));
         if reading.more > 0 {
             note_gap(MANY_KEYS);
@@ -66,13 +67,13 @@ fn each_workflow_whose_keys_are_not_all_known_is_named_and_no_cut_key_is_listed(
         Some(ListedKeys { state: state.into(), keys: keys.iter().map(|&it| (it.into(), None)).collect(), more })
     };
     let mut awaited = Awaited::default();
-    awaited.add("paid", 1, WaitsFor::Data, reading("paid", &["aa", "bb"], 0));
-    awaited.add("paid", 2, WaitsFor::Data, reading("other", &["cc..."], 9));
-    awaited.add("paid", 3, WaitsFor::Call, None);
+    awaited.add(&["paid"], 1, WaitsFor::Data, reading("paid", &["aa", "bb"], 0));
+    awaited.add(&["paid"], 2, WaitsFor::Data, reading("other", &["cc..."], 9));
+    awaited.add(&["paid"], 3, WaitsFor::Call, None);
     assert!(awaited.gaps().is_empty() && awaited.workflows == 1);
-    awaited.add("paid", 4, WaitsFor::Program, None);
-    awaited.add("paid", 5, WaitsFor::Data, reading("paid", &["aa"], 9));
-    awaited.add("paid", 6, WaitsFor::Data, reading("paid", &["dd..."], 0));
+    awaited.add(&["paid"], 4, WaitsFor::Program, None);
+    awaited.add(&["paid"], 5, WaitsFor::Data, reading("paid", &["aa"], 9));
+    awaited.add(&["paid"], 6, WaitsFor::Data, reading("paid", &["dd..."], 0));
     assert_eq!(awaited.gaps, [(NO_VERSION, vec![4]), (MANY_KEYS, vec![5]), (LONG_KEY, vec![6])].into());
     assert_eq!(awaited.keys, [("aa".into(), 2), ("bb".into(), 1)].into());
 }

@@ -12,7 +12,7 @@ use crate::admin::{Admin, at_once};
 use crate::founding;
 
 /// So many pages of the groups' keys are asked for at once, since each waits for a commit.
-const PAGES_AT_ONCE: u64 = 16;
+pub(super) const PAGES_AT_ONCE: u64 = 16;
 
 impl Admin<'_> {
     /// Gives `visit` each committed increment of a state, or only those of its held counters.

@@ -1,6 +1,7 @@
 //! Reconciles a cluster after a forced recovery, and resumes its held shards.
 
 mod awaited;
+mod census;
 mod checklist;
 mod in_flight;
 mod leftovers;
@@ -68,6 +69,17 @@ impl Admin<'_> {
         &self,
         held: &[HeldShard],
         corrections: &[Correction],
+        report: impl FnMut(usize, Finding) -> Result<()>,
+    ) -> Result<()> {
+        self.correct_within(TIME_LIMIT, held, corrections, report)
+    }
+
+    /// The same, with this much `patience` for each batch.
+    fn correct_within(
+        &self,
+        patience: Duration,
+        held: &[HeldShard],
+        corrections: &[Correction],
         mut report: impl FnMut(usize, Finding) -> Result<()>,
     ) -> Result<()> {
         if corrections.is_empty() {
@@ -93,14 +105,14 @@ impl Admin<'_> {
             };
             ensure!(without_value.len() < room, "the next line has a key or an identity that is too long to send");
             let batch = Corrections { id: RandomState::new().hash_one(done), held: held.clone(), items };
-            let findings = self.findings(through, &batch).context("it is safe to run this again")?;
+            let findings = self.findings(through, &batch, patience).context("it is safe to run this again")?;
             (done..).zip(findings).try_for_each(|(index, finding)| report(index, finding))?;
             done += batch.items.len();
         }
         Ok(())
     }
 
-    fn findings(&self, through: &Node, batch: &Corrections) -> Result<Vec<Finding>> {
+    fn findings(&self, through: &Node, batch: &Corrections, patience: Duration) -> Result<Vec<Finding>> {
         let text = serde_json::to_string(batch)?;
         if text.len() <= MAX_BODY {
             self.tell(through, "/corrections", &text)?;
@@ -111,7 +123,7 @@ impl Admin<'_> {
                     .with_context(|| format!("cannot tell `{}`", through.name))?;
             }
         }
-        let deadline = Instant::now() + TIME_LIMIT;
+        let deadline = Instant::now() + patience;
         loop {
             std::thread::sleep(BETWEEN_LOOKS);
             if let Some(findings) = self.get(through, &format!("/findings?of={}", batch.id))? {
