@@ -16,6 +16,7 @@ mod cut_responses;
 mod deadlines;
 #[cfg(target_os = "linux")]
 mod draining;
+mod earlier_versions;
 mod early_answers;
 #[cfg(target_os = "linux")]
 mod edits;

@@ -147,3 +147,19 @@ fn up_numbers_a_text_that_comes_back_and_its_backup_keeps_every_text_that_has_se
     let (is_done, said) = becalm("build gifts.calm --dir dir");
     assert!(!is_done && said.contains("--forget"), "{said}");
 }
+
+#[test]
+fn the_served_binaries_start_again_after_a_build_that_cannot_go_out() {
+    let fleet = &Fleet::plan_named("gifts");
+    fleet.launch();
+    fleet.client(1).ok(GIFT);
+    fs::write(fleet.path("unjudged"), format!("{}state more at Fund: Flag\n", include_str!("gifts.calm"))).unwrap();
+    fleet.ok("build unjudged --dir by-hand");
+    fleet.stop(1);
+    fleet.ok(&format!("start . --machine {} --bin by-hand/bin --dir m1", fleet.address(1)));
+    wait_for(|| fleet.log(1, "fund").contains("has this build, which cannot go out").then_some(()));
+    fleet.stop(1);
+    fleet.start_all();
+    fleet.await_health();
+    assert_eq!(fleet.client(1).ok("GET /funds/roof"), 100);
+}

@@ -100,6 +100,8 @@ fn a_named_folder_never_loses_its_data_and_a_consent_covers_only_the_first_build
     assert!(watcher.until(KEPT).contains("--accept-repeats"));
     watcher.save(&PROGRAM.replace("Set<Text>", "Set<Int>").replace("text: Text", "text: Int"));
     watcher.until(KEPT);
+    watcher.save(&format!("setting greeting: Text{PROGRAM}"));
+    assert!(watcher.until(KEPT).contains("--set greeting=VALUE"));
     assert_eq!(client.ok("GET /pages/a"), json!({ "all": ["x"], "edit": 1 }));
     watcher.save(&PROGRAM.replace("edit: 1", "edit: 2"));
     assert_eq!(watcher.client().ok("GET /pages/a"), json!({ "all": ["x"], "edit": 2 }));
