@@ -11,6 +11,7 @@ The copy of the emitted code is mirrored there, whatever the folder has.
 
 ## The fix
 That copy is only for reading. It is left out, with a warning, unless the folder has no package or an emitted one.
+A first `up` or `build` is refused if it would replace a program in `bin`, or a file such as `cluster.json`.
 
 ## The test
-`no_package_is_written_over_other_sources`.
+`no_file_of_the_users_own_is_replaced`.

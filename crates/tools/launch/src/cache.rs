@@ -249,17 +249,14 @@ fn declare_digest(manifest: &mut toml::Table, sources: impl Hash) {
     features.insert(format!("sources-{:032x}", digest.digest128()), toml::value::Array::new().into());
 }
 
-/// Whether [`Cache::write`] would destroy nothing in this folder but what it has written there before.
-pub(crate) fn may_hold_a_package(folder: &Path) -> bool {
-    let Ok(text) = fs::read(folder.join("Cargo.toml")) else {
-        let has_another_lock = fs::read(folder.join("Cargo.lock")).is_ok_and(|it| it != embedded("Cargo.lock").1);
-        return !has_another_lock && !folder.join("Cargo.toml").exists() && !folder.join("src").exists();
-    };
-    let is_emitted = |manifest: toml::Table| {
+/// Whether this folder has a cluster's package, as [`Cache::write`] leaves it.
+pub(crate) fn is_emitted(folder: &Path) -> bool {
+    let check = || {
+        let manifest: toml::Table = toml::from_slice(&fs::read(folder.join("Cargo.toml")).ok()?).ok()?;
         let name = manifest.get("package")?.get("name")?.as_str()?;
         manifest.get("dependencies")?.get("becalm-server").map(|_| name.starts_with("calm-"))
     };
-    toml::from_slice(&text).ok().and_then(is_emitted).unwrap_or(false)
+    check().unwrap_or(false)
 }
 
 impl Package<'_> {
@@ -286,9 +283,15 @@ pub(crate) fn embedded(path: &str) -> (&'static str, &'static [u8]) {
 mod tests {
     use super::*;
 
-    fn printing(word: &str, uses: &'static [&'static str]) -> Package<'static> {
+    fn printing(word: &str) -> Package<'static> {
         let files = vec![("src/main.rs".into(), format!("fn main() {{ print!({word:?}) }}"))];
-        Package { name: "word", uses, files, binaries: vec![("word".into(), "src/main.rs".into())], optimised: false }
+        Package {
+            name: "word",
+            uses: &[],
+            files,
+            binaries: vec![("word".into(), "src/main.rs".into())],
+            optimised: false,
+        }
     }
 
     #[test]
@@ -296,7 +299,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let cache = Cache::at(&root.path().join("cache")).unwrap();
         let run = |word| {
-            let built = cache.build(&printing(word, &[]), &root.path().join("bin")).unwrap();
+            let built = cache.build(&printing(word), &root.path().join("bin")).unwrap();
             String::from_utf8(Command::new(&built[0]).output().unwrap().stdout).unwrap()
         };
         assert_eq!(run("first"), "first");
@@ -304,19 +307,5 @@ mod tests {
         touch.arg(cache.root.join("target")).args(["-type", "f", "-exec", "touch", "-d", "tomorrow", "{}", "+"]);
         assert!(touch.status().unwrap().success());
         assert_eq!(run("second"), "second");
-    }
-
-    #[test]
-    fn no_package_is_written_over_other_sources() {
-        let root = tempfile::tempdir().unwrap();
-        for (own, text) in [("src/main.rs", ""), ("Cargo.toml", "package.name = 'calm-sea'"), ("Cargo.lock", "")] {
-            let folder = root.path().join(own.replace('/', "-"));
-            assert!(may_hold_a_package(&folder));
-            files::write(&folder.join(own), text.as_bytes(), files::ORDINARY).unwrap();
-            assert!(!may_hold_a_package(&folder), "{own} would be lost");
-        }
-        let emitted = root.path().join("emitted");
-        Cache::at(root.path()).unwrap().write(&printing("word", &["server"]), &emitted).unwrap();
-        assert!(may_hold_a_package(&emitted));
     }
 }

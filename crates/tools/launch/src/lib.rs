@@ -12,6 +12,7 @@ mod demo;
 mod examples;
 mod files;
 mod finished;
+mod foreign;
 mod group;
 mod in_flight;
 mod inherited;
@@ -85,8 +86,9 @@ pub fn build(
     let package = Package { name, uses: &["data", "node", "server"], files, binaries, optimised: true };
     let cache = Cache::open()?;
     becalm_cluster::own_folder(dir)?;
-    // That copy is only for reading, so a build does without it.
-    match cache::may_hold_a_package(&dir.join("rust")) {
+    foreign::check_binaries(dir, package.binaries.iter().map(|(name, _)| name.as_str()))?;
+    // The copy in `rust` is only for reading, so a build does without it.
+    match foreign::may_hold_a_package(&dir.join("rust")) {
         true => cache.write(&package, &dir.join("rust"))?,
         false => {
             eprintln!("warning: {} has other sources, so the emitted Rust is left out", dir.join("rust").display())

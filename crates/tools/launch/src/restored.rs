@@ -16,7 +16,7 @@ use crate::up::{Options, SEEDED_FILE, SERVED_FILE};
 use crate::{demo, files};
 
 /// Has the id of a restore, from its beginning until `up` has recovered every shard.
-const FILE: &str = "restoring";
+pub(crate) const FILE: &str = "restoring";
 /// The text of the newest version in the backup, if that was not the one served.
 const UNSERVED_FILE: &str = "unserved";
 /// The folder of the backup's program, as a drill starts it.

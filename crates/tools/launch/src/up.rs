@@ -77,6 +77,7 @@ pub struct Options {
 pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Result<()> {
     let earlier = &before_it.carried;
     let (program, dir) = (source.program, &std::path::absolute(&options.dir)?);
+    crate::foreign::check_cluster_files(dir)?;
     let _lock = claim(dir)?;
     let said = restored::awaits_recovery(dir)?.then_some(Provenance::Restored).or(options.provenance);
     furnish(dir)?;
