@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use becalm_cluster::SECRETS_FILE;
 
 use crate::nodes::{CLUSTER_FILE, LISTING_FILE};
-use crate::{SERVED_FILE, cache, past, restored};
+use crate::{cache, past, restored};
 
 fn refuse(found: Option<impl AsRef<Path>>) -> Result<()> {
     let Some(path) = found else { return Ok(()) };
@@ -17,7 +17,7 @@ fn refuse(found: Option<impl AsRef<Path>>) -> Result<()> {
 /// Fails if a first `up` in this folder would replace a file.
 pub fn check_cluster_files(dir: &Path) -> Result<()> {
     let is_unused = [SECRETS_FILE, CLUSTER_FILE, restored::FILE].iter().all(|name| !dir.join(name).exists());
-    let paths = [LISTING_FILE, SERVED_FILE, past::FILE].map(|name| dir.join(name));
+    let paths = [LISTING_FILE, past::FILE].map(|name| dir.join(name));
     refuse(paths.into_iter().find(|path| is_unused && path.exists()))
 }
 
@@ -46,7 +46,7 @@ mod tests {
 
     #[test]
     fn no_file_of_the_users_own_is_replaced() {
-        for own in ["rust/src/main.rs", "rust/Cargo.toml", "rust/Cargo.lock", "bin/gateway", "cluster.json", "served"] {
+        for own in ["rust/src/main.rs", "rust/Cargo.toml", "rust/Cargo.lock", "bin/gateway", "cluster.json", "up.toml"] {
             let dir = tempfile::tempdir().unwrap();
             files::write(&dir.path().join("bin/other"), b"", files::ORDINARY).unwrap();
             assert!(is_safe(dir.path()));
