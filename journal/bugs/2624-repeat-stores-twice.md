@@ -1,7 +1,7 @@
 # 2624. A forgotten request stores its time twice
 
 ## Who found it
-An independent test: `operators/forgotten_request_stores_its_time_twice`.
+An independent test: `operators/forgotten_request_stores_its_time_twice`, and `tools/forgotten_request_folds_twice`.
 
 ## How it showed
 After a forced recovery of the coordinated tier, `resume` asked for no bar. A repeat stored a note again, with a later time.

@@ -196,6 +196,10 @@ impl Admin {
                     let piece = request.body.unwrap_or_default();
                     self.guard.sign(&request, self.long_batch.add(now, node.as_deref_mut(), place, piece))
                 }
+                ("POST", "/delete-retired") => {
+                    let body = request.body.unwrap_or_default();
+                    self.guard.sign(&request, reconcile::delete_retired(now, node.as_deref_mut(), peers.keeper(), body))
+                }
                 _ if let Some(answer) = self.orders.answer(now, node.as_deref(), &request) => {
                     self.guard.sign(&request, answer)
                 }
@@ -225,7 +229,6 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("POST", "/corrections") => reconcile::correct(now, node, body),
         ("GET", target) if let Some(id) = target.strip_prefix("/findings?of=") => reconcile::findings(node, id),
         ("GET", target) if let Some(from) = target.strip_prefix("/keys?from=") => reconcile::keys(node, from),
-        ("POST", "/delete-retired") => reconcile::delete_retired(now, node, body),
         ("POST", "/commit-takes") => reconcile::commit_takes(now, node, body),
         ("POST", "/acknowledge-rollback") => acknowledge_rollback(node),
         ("POST", "/trust-disk") => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, Map, Node};
+use becalm_cluster::{Cluster, Deployed, Map, Node};
 use becalm_node::{ClosedCut, NodeId, Version};
 use becalm_operate::admin::{Admin, Answer};
 use becalm_server::backup::Standing;
@@ -121,6 +121,9 @@ fn program_of(admin: &Admin) -> Result<Program> {
     let all = Vec::from_iter(admin.deployed().into_iter().filter_map(|(node, deployed)| Some((node, deployed?))));
     let versions = Vec::from_iter(all.iter().map(|(node, it)| (*node, &it.carries[..], it.serves)));
     let (node, first) = &all[representative(&versions)?];
+    if node.http.is_none() {
+        check_without_gateways(first, admin.cluster.serve.as_deref())?;
+    }
     let texts = |all: &[Version]| all.iter().map(|&it| Ok((it, admin.source(node, it)?))).collect::<Result<_>>();
     let (versions, history) = (texts(&first.carries)?, texts(&first.history)?);
     Ok(Program { name: first.name.clone(), serves: first.serves, versions, history })
@@ -136,6 +139,17 @@ fn representative(all: &[(&Node, &[Version], Version)]) -> Result<usize> {
         bail!("an edit is being rolled out: `{}` and `{}` differ in their program", node.name, other.name);
     }
     Ok(index)
+}
+
+/// An edit may have gone out, or been rolled back, at the gateways alone. So a `replica` speaks for them only if neither the
+/// guards nor the cluster file's `serve` name another version.
+fn check_without_gateways(replica: &Deployed, serve: Option<&str>) -> Result<()> {
+    ensure!(
+        replica.guards.served_after(replica.serves).is_empty()
+            && serve.is_none_or(|it| Version::from_str_radix(it, 16) == Ok(replica.serves)),
+        "no gateway says which version is served, and it may not be that of the replicas: start one"
+    );
+    Ok(())
 }
 
 fn names(cluster: &Cluster, ids: &[NodeId]) -> String {

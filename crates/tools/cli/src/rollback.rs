@@ -22,6 +22,14 @@ pub fn run(rollout: Args) -> Result<()> {
     let (newest, others) = running.build_of(latest)?;
     check_settings(&cluster, &newest, &others, previous)?;
     let earlier = running.load(previous)?;
+    let guards = running.guards();
+    if let Some(state) = earlier.program.states.iter().find(|it| guards.has_deleted(it.table)) {
+        bail!(
+            "nothing was changed, because version {previous:016x} has the state `{}`, whose keys have been deleted. Its requests \
+             would stop at those. Mend the program, and run `becalm upgrade` instead",
+            state.name
+        );
+    }
     let shortfalls = running.shortfalls(&cluster, &earlier, consent.clone());
     let (of_durations, of_tokens): (Vec<_>, Vec<_>) = shortfalls.into_iter().partition(|it| it.term.is_a_duration());
     let mut refusals = Vec::from_iter(of_tokens.into_iter().map(|it| it.difference));

@@ -46,7 +46,8 @@ mod tests {
 
     #[test]
     fn no_file_of_the_users_own_is_replaced() {
-        for own in ["rust/src/main.rs", "rust/Cargo.toml", "rust/Cargo.lock", "bin/gateway", "cluster.json", "up.toml"] {
+        for own in ["rust/src/main.rs", "rust/Cargo.toml", "rust/Cargo.lock", "bin/gateway", "cluster.json", "up.toml"]
+        {
             let dir = tempfile::tempdir().unwrap();
             files::write(&dir.path().join("bin/other"), b"", files::ORDINARY).unwrap();
             assert!(is_safe(dir.path()));

@@ -21,6 +21,7 @@ const UNDESCRIBED: &str = "undescribed version ";
 pub(super) const UNTRACED: &str = "data with no trace of rollbacks";
 /// Such data has traced its rollbacks for a while, and does not show whether it is older than that.
 pub(super) const PARTLY_TRACED: &str = "data that may be older than its trace of rollbacks";
+const DELETED: &str = "deleted state ";
 const ALL_CARRIED: &str = "every untraced rollback is carried";
 
 /// What the newest version of a build was judged against.
@@ -68,6 +69,15 @@ impl Guards {
 
     fn says(&self, what: &str, version: Version) -> bool {
         self.0.contains_key(&format!("{what}{version:016x}"))
+    }
+
+    /// Whether an operator has begun to delete this retired state. No version that has it could serve again.
+    pub fn has_deleted(&self, table: becalm_node::TableId) -> bool {
+        self.0.contains_key(&format!("{DELETED}{table}"))
+    }
+
+    pub fn note_deletion(&mut self, table: becalm_node::TableId) {
+        self.mark(format!("{DELETED}{table}"));
     }
 
     pub(super) fn has_forgotten(&self, version: Version) -> bool {

@@ -4,6 +4,8 @@ use becalm_node::{Corrections, Input, Micros, Node, SECOND, Time};
 
 use becalm_net::http::Response;
 
+use crate::guards::Keeper;
+
 /// The most bytes of JSON in a batch. That is enough for a value of the greatest budget.
 const LONGEST_BATCH: u64 = 192 << 20;
 const WAIT_FOR_A_PIECE: Micros = 60 * SECOND;
@@ -87,12 +89,12 @@ pub fn keys(node: Option<&mut Node>, from: &str) -> Response<'static> {
 }
 
 /// The body has a retired state's id, and the hash at which a page of its keys begins.
-pub fn delete_retired(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
+pub fn delete_retired(now: Time, node: Option<&mut Node>, keeper: &Keeper, body: &[u8]) -> Response<'static> {
     let deleted = node.zip(serde_json::from_slice(body).ok()).and_then(|(node, (table, from))| {
         if from == 0 {
             tracing::warn!(table, "an operator asked to delete a retired state");
         }
-        node.delete_retired(now, table, from)
+        node.delete_retired(now, table, from).inspect(|_| keeper.note_deletion(table))
     });
     match deleted {
         Some(page) => Response::json(200, serde_json::to_vec(&page).expect("plain data")),

@@ -138,6 +138,12 @@ impl Keeper {
         }
     }
 
+    pub fn note_deletion(&self, table: becalm_node::TableId) {
+        if self.state().change(|memory| memory.guards.note_deletion(table)) {
+            self.is_due.store(true, Relaxed);
+        }
+    }
+
     /// Is called once in each iteration. A replica that is ready has heard from its shard. Only such replicas make the first
     /// guards, so a gateway that has any has had them from one.
     pub fn advance(&self, now: Time, node: &mut Node, disk: Option<&Disk>) {

@@ -163,3 +163,26 @@ fn the_served_binaries_start_again_after_a_build_that_cannot_go_out() {
     fleet.await_health();
     assert_eq!(fleet.client(1).ok("GET /funds/roof"), 100);
 }
+
+#[test]
+fn no_rollback_reaches_a_deleted_state_and_no_backup_guesses_the_served_version() {
+    let fleet = &Fleet::plan_named("gifts");
+    fleet.launch();
+    let with = |line: &str| fs::write(fleet.path("edited"), format!("{}{line}\n", include_str!("gifts.calm"))).unwrap();
+    with("state more at Fund: Flag");
+    succeeds(fleet, "upgrade . edited");
+    with("retired state more");
+    succeeds(fleet, "upgrade . edited");
+    fleet.ok("reconcile delete . more --accept-loss");
+    let (is_done, said) = roll(fleet, "rollback .", "");
+    assert!(!is_done && said.contains("`more`, whose keys have been deleted"), "{said}");
+
+    for machine in MACHINES {
+        fleet.ok(&format!("stop --dir m{machine} --node gateway-{machine}"));
+    }
+    fleet.ok("backup . --to place");
+    let file = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    let others = String::from_iter(file.split_inclusive('\n').filter(|line| !line.starts_with("serve = ")));
+    fs::write(fleet.path("cluster.toml"), format!("serve = \"00000000000000ff\"\n{others}")).unwrap();
+    assert!(fleet.fails("backup . --to place --wait 0").contains("no gateway says which version is served"));
+}
