@@ -29,6 +29,21 @@ The reference interpreter had no encoding, and now has its own for this, so the 
 `page` may stand only in a request that just reads. So no cursor is ever stored or replayed, and a release may spell them otherwise.
 A map gives its keys, since `get` is cheap, and a list of entries would need a record type that nobody declared.
 
+## Cursors that are encrypted, bounded and the same in every version
+Independent tests broke that design in three ways: [2660](bugs/2660-cursor-shows-the-next-element.md), [2661](bugs/2661-cursor-too-long-to-send.md) and [2662](bugs/2662-pages-skip-across-an-edit.md).
+All came from cutting the cursor out of two neighbours' stored bytes. **A cursor is now a place beside the page's last element, and pages look at `?` fields last.**
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What does it depend on? | The last element that was shown, and one bit: whether the next differs from it only in `?` fields | The shortest start that parts two neighbours. Even encrypted, its length tells what the hidden one shares |
+| Is it encrypted? | AES-SIV, under a key that follows from `hash_seed`, which a restore keeps. It has the whole element, which must not reach logs | A random nonce: an unchanged live page would make endless events. `peer_key`: it rotates |
+| A long element? | Its first 512 bytes and a digest | 48 bytes. An element that leaves a filtered set is plain use, and URLs share that much, so pages would repeat |
+| Ties across versions? | The cursor says where the inner `?` fields are. A version that has others shows the tie again | No order of `?` fields can serve: versions with only `a` and only `b` can both grow into one with both, and the text does not say which came first. A digest of all that the tie had shown: a late arrival would spoil it with no edit at all |
+| The checker's rule? | It stays | A client gets a true cursor for any element from a key that it fills, and can bisect another key with those |
+
+That one bit is hidden from the length, since a type with `?` fields always has the longer form. A client that can fill another key can still learn it, by comparing cursors.
+A request with a page has no compiled ends now, since only a flow is given the seed. A type with an inner `?` field sorts the whole set for each page, which is not charged.
+
 ## What it costs
 These are the median milliseconds of one client's reads, in two runs on a shared host. An element has about 45 bytes.
 

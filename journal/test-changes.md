@@ -1777,3 +1777,10 @@ See [those](testers-splits-and-silence.md#what-was-fixed).
 
 ## With ranks by key
 `a_surge_of_seats_starves_no_kind_of_request` is no longer expected to fail, since [92](bugs/92-surge-starves-some-requests.md#a-request-that-had-to-win-twice) is fixed. Its seeds and its limit are the same.
+
+## With encrypted cursors
+| Test | Change | Why |
+| --- | --- | --- |
+| `a_set_of_any_type_has_the_same_cursors_…` | It expects the set's elements in the order of their values without `?` fields, and no longer in the set's own | That is the fix of [2662](bugs/2662-pages-skip-across-an-edit.md). It still demands one exact order, which it works out by itself |
+| `a_cursor_is_short_however_long_…`, `a_text_that_is_no_cursor_…` | Replaced by tests of alike neighbours, and of every changed character | Stricter. They named hexadecimal cursors |
+| The recipes | `…` stands for the rest of a cursor | A cursor now depends on the cluster's secret. The second command still uses the first one's |

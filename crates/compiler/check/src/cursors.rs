@@ -1,8 +1,9 @@
-//! A client that makes up cursors can find every byte of a page's elements by bisection. So every answer must show them whole.
+//! A client that fills a key of its own gets a cursor for any element, and can then find every byte of another key's elements by
+//! bisection. So every answer must show a page's items whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Builtin, Clause, End, Expr, ExprKind, Flow, Op, Type, VarId};
+use becalm_ir::{Clause, End, Expr, ExprKind, Flow, Op, Request, Type, VarId};
 use becalm_syntax::Diagnostic;
 
 /// A `page`, by its address in the program, and the fields that lead to a part of its value. [`ELEMENT`] stands for each item.
@@ -36,21 +37,19 @@ struct Replies {
     errors: Vec<Diagnostic>,
 }
 
-pub(crate) fn is_page(expr: &Expr) -> bool {
-    matches!(expr.kind, ExprKind::Builtin(Builtin::Page | Builtin::PageAscending, _))
-}
-
 /// An error for each answer that follows a `page`, and does not show its items whole.
-pub(crate) fn errors(flow: &Flow) -> Vec<Diagnostic> {
+pub(crate) fn errors(request: &Request) -> impl Iterator<Item = Diagnostic> {
     let mut replies = Replies::default();
-    replies.follow(flow, Vec::new());
-    replies.errors
+    if request.flow.all_steps().iter().all(|step| step.op.only_reads()) {
+        replies.follow(&request.flow, Vec::new());
+    }
+    replies.errors.into_iter().map(|error| error.in_flows(&request.uses))
 }
 
 impl Replies {
     /// `pages` have been taken on the way to this flow. Any answer after one may depend on it.
     fn follow<'p>(&mut self, flow: &'p Flow, mut pages: Vec<&'p Expr>) {
-        let within = |expr: &'p Expr| expr.subexpressions().filter(|it| is_page(it));
+        let within = |expr: &'p Expr| expr.subexpressions().filter(|it| it.is_page());
         for step in &flow.steps {
             pages.extend(step.op.expressions().into_iter().flat_map(within));
             if let Op::Let { name, value } = &step.op {
@@ -59,7 +58,10 @@ impl Replies {
             step.arms.iter().for_each(|arm| self.follow(&arm.flow, pages.clone()));
         }
         pages.extend(flow.end.expression().into_iter().flat_map(within));
-        self.shown = if let End::Reply { body, .. } = &flow.end { self.contents(body).has } else { BTreeSet::new() };
+        self.shown = match &flow.end {
+            End::Reply { status: 204 | 205, .. } | End::Error { .. } | End::Done { .. } => BTreeSet::new(),
+            End::Reply { body, .. } => self.contents(body).has,
+        };
         if let Some(page) = pages.into_iter().find(|page| !self.show_the_items_of(page)) {
             let error = Diagnostic::new("a reply must show every item of a page, whole", page.span, "")
                 .also(flow.end.span(), "this answer does not")
@@ -76,7 +78,7 @@ impl Replies {
 
     fn contents(&mut self, expr: &Expr) -> Contents {
         let parts = match &expr.kind {
-            _ if is_page(expr) => return Contents::of(Some((expr, Vec::new()))),
+            _ if expr.is_page() => return Contents::of(Some((expr, Vec::new()))),
             ExprKind::Var(name) => return self.variables.get(name).cloned().unwrap_or_default(),
             ExprKind::Field(record, index) => return self.contents(record).within(*index),
             ExprKind::Let(name, value, body) => {
@@ -84,35 +86,43 @@ impl Replies {
                 return self.contents(body);
             }
             ExprKind::Record(_) | ExprKind::List(_) | ExprKind::Variant(..) => expr.children(),
-            ExprKind::ListOf(item, clauses) if self.keeps_every_element(clauses) => vec![&**item],
-            ExprKind::MapOf(key, _, clauses) if self.keeps_every_element(clauses) => vec![&**key],
+            ExprKind::ListOf(item, clauses) => return self.of_loop(item, clauses).0,
+            // A map sorts its keys, and so does not show which of them go with what is shown elsewhere.
+            ExprKind::MapOf(key, _, clauses) => {
+                let (contents, element) = self.of_loop(key, clauses);
+                let Type::List(ty) = &clauses[0].input().ty else { return Contents::default() };
+                let is_whole = |(page, path): Part| covers(&contents.has, page, &path, ty);
+                return if element.is_some_and(is_whole) { contents } else { Contents::default() };
+            }
             _ => Vec::new(),
         };
         Contents { is: None, has: parts.into_iter().flat_map(|part| self.contents(part).has).collect() }
     }
 
-    /// Also binds the clauses' variables.
-    fn keeps_every_element(&mut self, clauses: &[Clause]) -> bool {
-        let [Clause::Each(element, all), rest @ ..] = clauses else { return false };
-        let contents = self.contents(all).within(ELEMENT);
-        self.variables.insert(*element, contents);
-        rest.iter().all(|clause| {
-            let Clause::Let(name, value) = clause else { return false };
+    /// What a comprehension has, and the part that its variable is. It may run no turn, so it shows only parts of its own elements.
+    fn of_loop(&mut self, body: &Expr, clauses: &[Clause]) -> (Contents, Option<Part>) {
+        let [Clause::Each(variable, all), rest @ ..] = clauses else { return Default::default() };
+        let element = self.contents(all).within(ELEMENT);
+        self.variables.insert(*variable, element.clone());
+        for clause in rest {
+            let Clause::Let(name, value) = clause else { return Default::default() };
             self.bind(*name, value);
-            true
-        })
+        }
+        let is_own = |part: &Part| element.is.as_ref().is_some_and(|own| part.0 == own.0 && part.1.starts_with(&own.1));
+        (Contents { is: None, has: self.contents(body).has.into_iter().filter(is_own).collect() }, element.is)
     }
 
     fn show_the_items_of(&self, page: &Expr) -> bool {
         let Type::Record(fields) = &page.ty else { unreachable!("a page is a record") };
         let items = fields.iter().position(|it| it.0 == "items").expect("a page has items");
         let Type::List(element) = &fields[items].1 else { unreachable!("its items are a list") };
-        self.show(page, &[items, ELEMENT], element)
+        covers(&self.shown, page, &[items, ELEMENT], element)
     }
+}
 
-    fn show(&self, page: *const Expr, path: &[usize], ty: &Type) -> bool {
-        let shows_field = |(index, field): (usize, &(_, Type))| self.show(page, &[path, &[index]].concat(), &field.1);
-        (0..=path.len()).any(|length| self.shown.contains(&(page, path[..length].to_vec())))
-            || matches!(ty, Type::Record(fields) if fields.iter().enumerate().all(shows_field))
-    }
+/// Whether the parts that are `shown` make up all of the one at this path.
+fn covers(shown: &BTreeSet<Part>, page: *const Expr, path: &[usize], ty: &Type) -> bool {
+    let covers_field = |(index, field): (usize, &(_, Type))| covers(shown, page, &[path, &[index]].concat(), &field.1);
+    (0..=path.len()).any(|length| shown.contains(&(page, path[..length].to_vec())))
+        || matches!(ty, Type::Record(fields) if fields.iter().enumerate().all(covers_field))
 }

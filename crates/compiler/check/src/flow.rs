@@ -1,6 +1,6 @@
 //! The walk down every path of a flow, which types each stream and applies each step's rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{
     Arm, Clause, Expr, Flow, Key, Op, Outcome, PathPart, Request, Span, StateId, StateKind, Step, VarId, entry_keys,
@@ -22,8 +22,9 @@ pub struct Path {
     pub holds: Vec<HoldState>,
     /// The racy reads that decided that the event comes this way, each with the test that looked at it.
     pub control: BTreeMap<RacyRead, Span>,
-    /// The waits whose `late` arms lead here. Each has found that something was missing, which may have come since.
-    pub shortfalls: Vec<RacyRead>,
+    /// The races that no test looked at, but that decided whether or when the event comes here. A wait whose `late` arm leads
+    /// here has found that something was missing. A racy read may have decided a wait's length, or that a step did not fail.
+    pub hidden_control: BTreeSet<RacyRead>,
     /// The steps before `once` at which a retry could have gone another way.
     pub forks: Vec<Fork>,
     /// Those at which it could have failed, or waited for ever.
@@ -70,7 +71,7 @@ impl<'a> Checker<'a> {
             stream: StreamType::of_request(request),
             holds: Vec::new(),
             control: BTreeMap::new(),
-            shortfalls: Vec::new(),
+            hidden_control: BTreeSet::new(),
             forks: Vec::new(),
             stops: Vec::new(),
             refused: None,
@@ -97,6 +98,8 @@ impl<'a> Checker<'a> {
             self.no_telling_error(&flow.steps[position..], &flow.end, &path);
             let stop = self.stop_in(step, &flow.end, &path);
             path.stops.extend(stop);
+            let deciding = self.reads_that_delay_or_stop(step, &flow.end, &path);
+            path.hidden_control.extend(deciding);
 
             let racy = self.fork(step, &inputs, &mut path);
             let mut in_arms = step.arms.iter().flat_map(|arm| arm.flow.all_steps());
@@ -323,7 +326,7 @@ impl<'a> Checker<'a> {
             (Op::If { condition }, _) => path.nonzero.extend(nonzero_if(condition, true)),
             (Op::Merge(_), _) => path.refused = Some(step.span),
             (&(Op::Read { state, name, .. } | Op::Close { state, name, .. }), Outcome::Late) => {
-                path.shortfalls.push(RacyRead { span: step.span, state, name })
+                path.hidden_control.insert(RacyRead { span: step.span, state, name });
             }
             // Here, and only here, what was read is final.
             (Op::Read { state, key, name, .. }, Outcome::Sealed) => {

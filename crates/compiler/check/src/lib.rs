@@ -18,6 +18,7 @@ mod marks;
 mod merge;
 mod misuse;
 mod queries;
+mod random_ids;
 mod ranges;
 mod repeated_calls;
 mod retry;
@@ -51,7 +52,8 @@ pub fn errors_unless_deployed(program: &Program) -> Vec<Diagnostic> {
     claims.retain(|error| checker.errors.iter().all(|other| other.primary != error.primary));
     let errors = [retry::settings_errors(program), claims, services::errors(program).collect(), checker.hidden_races];
     let errors = errors.into_iter().flatten().chain(identities::errors(program));
-    errors.chain(expiry::hidden_answers(program)).take(MAX_DIAGNOSTICS).collect()
+    let of_requests = program.requests.iter().flat_map(|it| cursors::errors(it).chain(random_ids::errors(it)));
+    errors.chain(expiry::hidden_answers(program)).chain(of_requests).take(MAX_DIAGNOSTICS).collect()
 }
 
 /// Whether release 0.4.0 overlooked all the errors that [`check`] finds, so that a cluster or a backup may have this program.
@@ -107,6 +109,8 @@ struct Checker<'a> {
     failures: growth::Failures<'a>,
     /// The same search, in which whatever is `changeable` moves. Only the walks for unmarked settings and claims have it.
     failures_on_retry: Option<growth::Failures<'a>>,
+    /// The same search, in which whatever a racy read gave moves.
+    failures_by_reads: growth::Failures<'a>,
     /// The runtime errors and waits that a retry can meet after its first try has taken effect.
     stopped_retries: Vec<Diagnostic>,
     /// Whether to make the mistake of release 0.4.0, for [`was_accepted`].
@@ -129,6 +133,7 @@ impl<'a> Checker<'a> {
             hidden_races: Vec::new(),
             failures: growth::Failures::of_requests(program),
             failures_on_retry: None,
+            failures_by_reads: growth::Failures::of_retries(program, BTreeSet::new()),
             stopped_retries: Vec::new(),
             keeps_guards: false,
         }

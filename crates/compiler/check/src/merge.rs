@@ -48,8 +48,9 @@ impl<'a> Checker<'a> {
                 .hint("put `once` first, so that the read is logged; or wait for a lattice with `read … until`");
             self.errors.push(routed_by(error, test));
         }
-        if let Some(&shortfall) = path.shortfalls.iter().find(|read| changed.contains(&read.state)) {
-            self.hidden_races.push(self.check_then_act(step, merge, shortfall, stream));
+        let is_hidden = |read: &&RacyRead| !stream.is_closed(read.name) && stale.iter().all(|it| it.0 != **read);
+        if let Some(&read) = path.hidden_control.iter().filter(is_hidden).find(|it| changed.contains(&it.state)) {
+            self.hidden_races.push(self.check_then_act(step, merge, read, stream));
         }
         inputs
     }

@@ -5,8 +5,6 @@
 use becalm_ir::{Expr, Method, Program, StateKind, expressions};
 use becalm_syntax::Diagnostic;
 
-use crate::cursors;
-
 pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
     for request in &program.requests {
@@ -15,7 +13,6 @@ pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
             errors.push(error.explain("A browser's `EventSource` sends no other."));
         }
         let Some(effect) = request.flow.all_steps().into_iter().find(|step| !step.op.only_reads()) else {
-            errors.extend(cursors::errors(&request.flow).into_iter().map(|it| it.in_flows(&request.uses)));
             continue;
         };
         if request.is_live {
@@ -49,7 +46,7 @@ fn outside_requests(program: &Program) -> Vec<&Expr> {
 }
 
 fn pages(within: Vec<&Expr>) -> impl Iterator<Item = &Expr> {
-    within.into_iter().flat_map(Expr::subexpressions).filter(|it| cursors::is_page(it))
+    within.into_iter().flat_map(Expr::subexpressions).filter(|it| it.is_page())
 }
 
 fn misplaced(page: &Expr) -> Diagnostic {

@@ -1,11 +1,14 @@
 //! A runtime error is a way out of a step, so what has arrived may not decide whether a request meets one.
 
+use std::collections::BTreeSet;
+
 use becalm_ir::{End, Op, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::flow::Path;
-use crate::growth::Failure;
+use crate::growth::{Failure, Shape};
+use crate::values::RacyRead;
 
 impl Checker<'_> {
     /// Judges the first of the steps that remain, or else the answer.
@@ -22,6 +25,19 @@ impl Checker<'_> {
             .explain("The error ends the event, so of two requests one could go on and the other not, as their order falls.")
             .hint("test first that a divisor is not zero, or an amount not negative; or use `take` or `fold` to admit only so many; or mark the read");
         self.hidden_races.push(gate.into_iter().fold(error, |error, gate| error.also(gate, "this is still growing")));
+    }
+
+    /// The racy reads that decide how long this step waits, or whether it fails.
+    pub(crate) fn reads_that_delay_or_stop(&mut self, step: &Step, end: &End, path: &Path) -> BTreeSet<RacyRead> {
+        let values = &self.values;
+        let shape_of = |id| match values.is_racy(id) {
+            true => Shape::replaced(id, values.growth.variable(id).non_negative()),
+            false => values.growth.variable(id).clone(),
+        };
+        let failure = self.failures_by_reads.in_flow(Some(step), end, shape_of, &path.nonzero).err();
+        let evaluated = step.op.expressions().into_iter().filter(|_| failure.is_some());
+        let length = step.op.deadline().map(|deadline| &deadline.count);
+        evaluated.chain(length).flat_map(|expr| values.racy_reads(expr)).collect()
     }
 }
 

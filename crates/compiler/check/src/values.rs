@@ -143,6 +143,10 @@ impl<'a> Values<'a> {
         !self.variation.shape(expr).is_fixed()
     }
 
+    pub fn is_racy(&self, variable: VarId) -> bool {
+        !self.inputs[variable].racy_reads.is_empty()
+    }
+
     pub fn racy_reads(&self, expr: &Expr) -> BTreeSet<RacyRead> {
         let mut racy_reads = BTreeSet::new();
         for variable in BTreeSet::from_iter(expr.variables()) {

@@ -289,7 +289,12 @@ impl<'a> Emitter<'a> {
         let (all, cursor, length) = (self.receiver(&args[0]), self.borrowed(&args[1]), self.owned(&args[2]));
         let Named { name, members } = self.types.named(ty);
         let page = self.types.held(ty, quote!(#name { #(#members),* }));
-        quote!(#all.page(#cursor, #length, #is_ascending).map(|(#(#members),*)| #page)?)
+        let optional_fields = match self.program.optional_fields_of_elements(&args[0].ty) {
+            Some(places) => quote!(Some(#places)),
+            None => quote!(None),
+        };
+        let paging = quote!(::becalm_data::Paging { is_ascending: #is_ascending, optional_fields: #optional_fields });
+        quote!(#all.page(&cx, #cursor, #length, #paging).map(|(#(#members),*)| #page)?)
     }
 
     fn comprehension(&mut self, item: &Expr, clauses: &[Clause]) -> TokenStream {

@@ -20,13 +20,14 @@ pub enum Fault {
     Expired,
 }
 
-/// What a request's parameters `from now` and `from random` are given.
+/// What a gateway gives a request: the values of its parameters `from now` and `from random`, and the secret of its cursors.
 #[derive(Clone, Debug, Default)]
 pub struct Arrival {
     /// In milliseconds since 1970.
     pub now: i64,
     /// One for each such parameter, in their order.
     pub ids: Vec<String>,
+    pub seed: u64,
 }
 
 impl Arrival {
@@ -34,7 +35,7 @@ impl Arrival {
     pub fn new(request: &Request, now: i64, id: impl FnMut() -> String) -> Arrival {
         let steps = request.flow.all_steps().into_iter().flat_map(|step| step.op.expressions());
         let wanted = steps.filter(|it| matches!(it.kind, ExprKind::Builtin(Builtin::Random, _))).count();
-        Arrival { now, ids: std::iter::repeat_with(id).take(wanted).collect() }
+        Arrival { now, ids: std::iter::repeat_with(id).take(wanted).collect(), seed: 0 }
     }
 }
 

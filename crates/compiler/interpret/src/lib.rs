@@ -13,6 +13,7 @@ mod action;
 mod answer;
 mod budget;
 mod call;
+mod cursor;
 mod eval;
 mod event;
 mod facts;

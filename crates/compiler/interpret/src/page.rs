@@ -1,11 +1,14 @@
-//! `page` and its cursors.
+//! `page`.
 //!
-//! A cursor is a start of an element's bytes, in the encoding that `becalm-data` documents. That has the order of the values,
-//! and an element keeps its bytes when an edit adds a `?` field. So a cursor keeps its place through an edit.
+//! Pages have the order of their elements' bytes, in the encoding that `becalm-data` documents, but look at `?` fields last.
+//! So the versions before and after an edit that adds such a field agree on where a cursor stands.
+
+use std::collections::BTreeSet;
 
 use becalm_ir::{Program, Type};
 
 use crate::budget::total_size;
+use crate::cursor::{self, Cursor, Tie};
 use crate::{Fault, Scope, Value};
 
 impl Scope<'_> {
@@ -13,28 +16,66 @@ impl Scope<'_> {
     pub(crate) fn page(&mut self, args: &[Value], all: &Type, is_ascending: bool) -> Result<Value, Fault> {
         let (Type::Set(item) | Type::Map(item, _)) = all else { panic!("{all:?} has no pages") };
         self.spend(total_size(&args[1..]))?;
-        let cursor = args[1].elements().first().map_or("", |it| it.text());
-        if !cursor.len().is_multiple_of(2) || !cursor.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f')) {
-            return Err(Fault::BadCursor);
-        }
-        let program = self.context.program;
-        let spelled = |it: &Value| String::from_iter(bytes(program, item, it).iter().map(|it| format!("{it:02x}")));
+        let (program, seed) = (self.context.program, self.arrival.seed);
+        let optional_fields = program.optional_fields_of_elements(all);
+        let order = cursor::digest(optional_fields.as_deref().unwrap_or("").as_bytes())[..8].to_vec();
+        let ordinary = |it: &Value| bytes(program, item, &without_optional_fields(program, item, it));
+        let whole = |it: &Value| bytes(program, item, it);
         let mut rest = args[0].elements();
-        if !cursor.is_empty() {
-            let below = rest.partition_point(|it| spelled(it).as_str() < cursor);
+        if optional_fields.is_some() {
+            rest.sort_by_cached_key(|it| ordinary(it));
+        }
+        let text = args[1].elements().first().map_or("", |it| it.text());
+        if !text.is_empty() {
+            let given = Cursor::read(text, seed).ok_or(Fault::BadCursor)?;
+            let (mut ranks, mut is_known) = cursor::find(&rest, &given.ordinary, &ordinary);
+            match given.tie.filter(|tie| tie.is_split && is_known) {
+                Some(tie) if tie.order == order => {
+                    let (within, is_found) = cursor::find(&rest[ranks.clone()], &tie.whole, &whole);
+                    (ranks, is_known) = (ranks.start + within.start..ranks.start + within.end, is_found);
+                }
+                Some(_) => is_known = false,
+                None => {}
+            }
+            // Where its place among some elements is unknown, the page has them all.
+            let is_above = if is_known { given.is_above } else { !is_ascending };
+            let below = if is_above { ranks.end } else { ranks.start };
             rest = if is_ascending { rest.split_off(below) } else { rest[..below].to_vec() };
         }
         if !is_ascending {
             rest.reverse();
         }
         let (items, later) = rest.split_at(rest.len().min(args[2].int().max(1) as usize));
-        let next = items.last().zip(later.first()).map(|(&last, &next)| {
-            let (lower, upper) = (spelled(last.min(next)), spelled(last.max(next)));
-            let length = (2..=upper.len()).step_by(2).find(|&length| upper[..length] > *lower);
-            Value::from(&upper[..length.expect("the bytes have the order of the values")])
+        let next = items.last().zip(later.first()).map(|(last, next)| {
+            let is_split = ordinary(last) == ordinary(next);
+            let tie = optional_fields.map(|_| Tie { is_split, order, whole: cursor::excerpt(&whole(last)) });
+            let cursor = Cursor { is_above: is_ascending, ordinary: cursor::excerpt(&ordinary(last)), tie };
+            Value::Text(cursor.spell(seed))
         });
         let page = Value::Record(vec![Value::List(items.iter().copied().cloned().collect()), Value::option(next)]);
         self.spend(page.size()).map(|()| page)
+    }
+}
+
+/// The value as a version with no `?` field reads it. Of two values under keys that it cannot tell apart, it has the greater.
+fn without_optional_fields(program: &Program, ty: &Type, value: &Value) -> Value {
+    let without = |ty, value| without_optional_fields(program, ty, value);
+    match (ty, value) {
+        (Type::List(item), Value::List(items)) => Value::List(items.iter().map(|it| without(item, it)).collect()),
+        (Type::Set(item), Value::Set(items)) => Value::Set(items.iter().map(|it| without(item, it)).collect()),
+        (Type::Map(key, item), Value::Map(map)) => {
+            let sorted = BTreeSet::from_iter(map.iter().map(|(k, v)| (without(key, k), without(item, v))));
+            Value::Map(sorted.into_iter().collect())
+        }
+        (Type::Record(fields), Value::Record(values)) => {
+            let ordinary = fields.iter().zip(values).take(fields.len() - program.marked_members(ty));
+            let kept = ordinary.map(|((_, ty), value)| without(ty, value));
+            Value::Record(kept.chain(std::iter::repeat(Value::option(None))).take(fields.len()).collect())
+        }
+        (_, &Value::Variant(index, _)) => {
+            Value::Variant(index, payload(program, ty, value).map(|(ty, it)| Box::new(without(ty, it))))
+        }
+        _ => value.clone(),
     }
 }
 

@@ -106,8 +106,15 @@ impl Program {
 
     /// The role and the duration of each `erase`.
     pub fn erasures(&self) -> impl Iterator<Item = (RoleId, Duration)> {
+        self.erasures.iter().copied()
+    }
+
+    /// Comes after the last request has been added.
+    pub fn find_erasures(&mut self) {
         let steps = self.requests.iter().flat_map(|request| request.flow.all_steps());
-        steps.filter_map(|step| if let Op::Erase { role, within, .. } = step.op { Some((role, within)) } else { None })
+        let erasure =
+            |step: &crate::Step| if let Op::Erase { role, within, .. } = step.op { Some((role, within)) } else { None };
+        self.erasures = steps.filter_map(erasure).collect();
     }
 
     /// Whether this is a `once` whose answers can expire or be erased.

@@ -12,6 +12,7 @@ mod history;
 mod injective;
 mod library;
 mod old_tags;
+mod page;
 mod past;
 mod signature;
 mod suite;
@@ -65,6 +66,8 @@ pub struct Program {
     pub rules: Vec<Rule>,
     pub variables: Vec<Variable>,
     pub history: History,
+    /// The role and the duration of each `erase` in `requests`. Many steps ask for these, so they are found only once.
+    pub erasures: Vec<(RoleId, Duration)>,
 }
 
 #[derive(Clone, Debug)]

@@ -135,11 +135,15 @@ impl Flow {
     /// Returns every step, each followed by the steps of its arms.
     pub fn all_steps(&self) -> Vec<&Step> {
         let mut all = Vec::new();
+        self.add_steps_to(&mut all);
+        all
+    }
+
+    fn add_steps_to<'a>(&'a self, all: &mut Vec<&'a Step>) {
         for step in &self.steps {
             all.push(step);
-            all.extend(step.arms.iter().flat_map(|arm| arm.flow.all_steps()));
+            step.arms.iter().for_each(|arm| arm.flow.add_steps_to(all));
         }
-        all
     }
 }
 

@@ -144,6 +144,7 @@ impl Resolver {
         resolver.services(&module.services);
         resolver.flows(module);
         resolver.requests(&module.requests, &module.pipelines);
+        resolver.program.find_erasures();
         resolver.rules(&module.rules);
         identities::tell_apart(&mut resolver.program);
         ids::give_to_steps(&mut resolver.program);

@@ -290,7 +290,10 @@ impl<T: Value> Value for Set<T> {
     }
 
     fn write(&self, tags: Tags, out: &mut Vec<u8>) {
-        self.0.write(tags, out);
+        match tags {
+            Tags::None => write_sorted(self.iter().map(|element| (ordinary_bytes(element), Vec::new())), out),
+            _ => self.0.write(tags, out),
+        }
     }
 
     fn decode(input: &mut Decoder) -> Option<Set<T>> {
@@ -396,7 +399,10 @@ impl<K: Value, V: Value> Value for Map<K, V> {
     }
 
     fn write(&self, tags: Tags, out: &mut Vec<u8>) {
-        self.0.write(tags, out);
+        match tags {
+            Tags::None => write_sorted(self.iter().map(|(k, v)| (ordinary_bytes(k), ordinary_bytes(v))), out),
+            _ => self.0.write(tags, out),
+        }
     }
 
     fn decode(input: &mut Decoder) -> Option<Map<K, V>> {
@@ -417,4 +423,23 @@ impl<K: Value, V: Value> Value for Map<K, V> {
         }
         close(out, start, *b"{}");
     }
+}
+
+fn ordinary_bytes(value: &impl Value) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    value.write(Tags::None, &mut bytes);
+    bytes
+}
+
+/// Writes entries that have lost their `?` fields as a version without those would have them: sorted, and each key once.
+#[cold]
+fn write_sorted(entries: impl Iterator<Item = (Vec<u8>, Vec<u8>)>, out: &mut Vec<u8>) {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| b.1.cmp(&a.1)));
+    entries.dedup_by(|a, b| a.0 == b.0);
+    for (key, value) in entries {
+        true.encode(out);
+        out.extend(key.into_iter().chain(value));
+    }
+    false.encode(out);
 }

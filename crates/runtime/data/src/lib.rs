@@ -6,6 +6,7 @@
 
 pub mod budget;
 mod collections;
+mod cursor;
 pub mod encoding;
 pub mod ends;
 pub mod flow;
@@ -40,6 +41,7 @@ pub use json::close_object;
 pub use lattice::{FactPath, FactReader, Write};
 #[doc(hidden)]
 pub use macros::is_empty;
+pub use page::Paging;
 pub use parse::parse_json;
 pub use route::{Route, Segment, admit, is_live, route, values_read};
 pub use rule::Rounds;

@@ -38,6 +38,8 @@ pub enum Tags {
     OfValue,
     OfMax,
     OfIdentity,
+    /// `?` fields are left out, as if the version knew of none. Such bytes order pages, and are never stored.
+    None,
 }
 
 /// The records that end where a value's ordinary fields do.
@@ -100,7 +102,7 @@ pub fn is_tag(bytes: &[u8]) -> bool {
 }
 
 pub fn encode(field: &Option<impl Value>, record: &impl Value, index: u8, tags: Tags, out: &mut Vec<u8>) {
-    let Some(value) = field else { return };
+    let Some(value) = field.as_ref().filter(|_| tags != Tags::None) else { return };
     let mut plain = Vec::new();
     value.write(tags, &mut plain);
     record.nesting().put(index, &plain, tags, out);

@@ -228,3 +228,27 @@ fn a_reply_with_no_content_has_no_body_in_a_test() {
     assert_has(&test("a.body.n == 1").unwrap_err(), &["an expectation is not met"]);
     test("a.status == 204 and a.body.n != 1").unwrap();
 }
+
+const CHAT: &str = r#"role Room by room: Text, replicas 3
+    state messages at Room: Set<{ id: Text, text: Text }>
+    request post(text: Text, id: Text from random, at: Int from now ordered "a minute either way will do") = POST "/"
+    request list() = GET "/"
+    post |> once text at Room[text] |> merge { id, text } into messages[""] |> reply at
+    list |> read messages[""] as all |> reply so far [message.text for message in all]"#;
+
+#[test]
+fn a_rule_that_depends_on_the_order_of_random_ids_fails_whichever_order_it_expects() {
+    for order in ["abc", "acb", "bac", "bca", "cab", "cba"] {
+        let expected = format!("{:?}", Vec::from_iter(order.chars().map(String::from)));
+        let test =
+            format!(r#"test "t" {{ post("a") post("b") post("c") list() as all expect all.body == {expected} }}"#);
+        assert_has(&run(CHAT, &test).unwrap_err(), &["1 of 1 tests failed"]);
+    }
+}
+
+#[test]
+fn a_mark_that_no_test_can_try_is_listed() {
+    let output = run(CHAT, r#"test "t" { post("a") }"#).unwrap();
+    assert_has(&output, &["No test can try these marks", "a minute either way will do"]);
+    assert!(!output.contains("Every marked race has"), "{output}");
+}

@@ -17,7 +17,7 @@ pub fn with_pages(text: &str, program: &Program, seed: u64, compiles: impl Fn(&s
             number += 1;
             let [first, second] = [1, 2].map(|bit| if number & bit == 0 { "page" } else { "page_ascending" });
             let more = format!(
-                "{whole}\nrequest paged_{number}(at_key: {key}, cursor: Option<Text(2..2, \"0-9a-g\")>, length: Int(0..3)) = \
+                "{whole}\nrequest paged_{number}(at_key: {key}, cursor: Option<Text(0..1, \"p\")>, length: Int(0..3)) = \
                  POST \"/a/paged/route/of/its/own/{number}\"\npaged_{number}\n  \
                  |> read {name}[at_key] as stored ordered \"one moment\"{arm}\n  \
                  |> let one_page = {first}(stored{path}, cursor, length)\n  \

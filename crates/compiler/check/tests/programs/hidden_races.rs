@@ -149,3 +149,37 @@ fn no_identity_has_two_fields_that_are_stored_alike() {
         assert!(!is_rejected(holder, payer, &step.replace("payment", "{ how: payment.method, who: payment.payer }")));
     }
 }
+
+/// The titles of the further errors of a workflow that takes these steps between a racy read and a merge into the same state.
+fn errors_between_a_read_and_a_merge(steps: &str) -> String {
+    let (program, checked) = check(&format!(
+        r#"role Seat by seat: Text, replicas 3  state sitting at Seat: Set<Text>  state closed at Seat: Flag
+        fn share(a: Int, b: Int) -> Int = a / b
+        request ask(seat: Text, user: Text) = PUT "/{{seat}}/{{user}}"
+        ask |> once user at Seat[seat] |> read sitting[seat] as users ordered "one moment" |> early reply 202 {{}}
+            |> {steps} |> merge user into sitting[seat] |> done"#
+    ));
+    checked.expect("a version that has served still builds");
+    String::from_iter(becalm_check::errors_unless_deployed(&program).into_iter().map(|error| error.title))
+}
+
+#[test]
+fn a_racy_read_may_not_delay_or_stop_a_merge_into_its_own_state() {
+    let unless = r#"unless closed[seat] ordered "either way" else => done"#;
+    for steps in [
+        format!("wait count(users) hours {unless}"),
+        format!("let hours_each = 2 * count(users) |> wait hours_each hours {unless}"),
+        "let n = 1 / (1 - count(users))".into(),
+        "let n = share(1, count(users))".into(),
+    ] {
+        assert_eq!(errors_between_a_read_and_a_merge(&steps), "check-then-act on merged state", "{steps}");
+    }
+    for steps in [
+        format!("wait count(user) hours {unless}"),
+        "let n = count(users) + 1".into(),
+        "let n = 100 / (count(users) + 1)".into(),
+        "let n = if count(users) == 0 then 0 else 100 / count(users)".into(),
+    ] {
+        assert_eq!(errors_between_a_read_and_a_merge(&steps), "", "{steps}");
+    }
+}

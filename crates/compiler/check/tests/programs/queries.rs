@@ -2,12 +2,13 @@
 
 /// The titles of the errors of a program with these items.
 fn errors(items: &str) -> String {
-    let (_, checked) = crate::check(&format!(
+    let (program, checked) = crate::check(&format!(
         r#"role Desk by id: Text, replicas 3  state notes at Desk: Set<Int>  state latest at Desk: Set<Int>
         request go(id: Text, cursor: Option<Text>) = GET "/go/{{id}}"
         {items}"#
     ));
-    Vec::from_iter(checked.err().into_iter().flatten().map(|error| error.title)).join("; ")
+    let errors = checked.err().unwrap_or_else(|| becalm_check::errors_unless_deployed(&program));
+    Vec::from_iter(errors.into_iter().map(|error| error.title)).join("; ")
 }
 
 const READ: &str = r#"go |> read notes[id] as all ordered "one moment""#;
@@ -33,6 +34,7 @@ fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
         "reply [{ user, length: count(user.name) } for user in found.items]",
         "reply [{ a: user.name, b: user.private.mail, c: user.private.pin } for user in found.items]",
         "let list = found.items |> reply list",
+        "reply [user => 0 for user in found.items]",
         r#"if id == "" => reply found.items |> reply found"#,
     ] {
         assert_eq!(with(steps), "", "{steps}");
@@ -42,6 +44,10 @@ fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
         "reply [{ a: user.name, b: user.private.mail } for user in found.items]",
         "reply [user for user in found.items if user.private.pin == 0]",
         "reply count(found.items)",
+        "reply [{ a: user.name, b: [user.private for given in cursor] } for user in found.items]",
+        "reply [found for given in cursor]",
+        "reply { a: [user.name => 0 for user in found.items], b: [user.private for user in found.items] }",
+        "reply 204 found",
         "reply found.next",
         r#"if id == "admin" => reply found |> reply found.next"#,
         r#"if count(found.items) == 0 => error 404 "none" "" |> reply found"#,

@@ -96,3 +96,18 @@ fn the_new_words_are_still_names() {
 fn a_function_of_a_growing_value_is_not_a_lower_bound() {
     assert_eq!(titles("", "read seen[k] as s |> reply so far day(count(s))").len(), 1);
 }
+
+#[test]
+fn two_random_ids_may_not_have_one_first_name() {
+    let errors = |first_name: &str| {
+        let (program, checked) = crate::check(&format!(
+            r#"role Locker by locker: Text, replicas 3
+            request rent(locker: Text, number was {first_name}: Text from random, key: Text from random) = POST "/{{locker}}"
+            rent |> once locker at Locker[locker] |> reply {{ number, key }}"#
+        ));
+        checked.expect("a version that has served still builds");
+        String::from_iter(becalm_check::errors_unless_deployed(&program).into_iter().map(|error| error.title))
+    };
+    assert_eq!(errors("key"), "two parameters would get the same id");
+    assert_eq!(errors("code"), "");
+}

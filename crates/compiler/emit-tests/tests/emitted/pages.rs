@@ -61,21 +61,92 @@ fn a_cursor_keeps_its_place_while_elements_arrive_and_when_an_edit_adds_a_field(
     }
 }
 
-#[test]
-fn a_cursor_is_short_however_long_its_element_is() {
-    let mut twins = twins!(pages);
-    twins.post("/notes", json!({ "notes": [note(&"a".repeat(30_000), 0), note(&"b".repeat(30_000), 0)] }));
-    assert_eq!(twins.post("/down", json!({ "n": 1 })).body["next"], "62");
+fn mailed(name: &str, mail: &str, number: i64) -> Json {
+    json!({ "by": { "name": name, "mail": mail }, "number": number })
+}
+
+fn numbers(notes: &[Json]) -> Vec<i64> {
+    notes.iter().map(|note| note["number"].as_i64().unwrap()).collect()
+}
+
+/// The first `n` items from one route, and the rest from another.
+fn across(twins: &mut Twins, [first, then]: [&str; 2], n: usize) -> Vec<Json> {
+    let mut page = twins.post(first, json!({ "n": n })).body;
+    [page["items"].as_array().unwrap().clone(), walk(twins, then, page["next"].take(), 1)].concat()
 }
 
 #[test]
-fn a_text_that_is_no_cursor_is_refused() {
+fn pages_have_each_element_once_across_an_edit_or_a_rollback_of_an_inner_field() {
+    let mut twins = twins!(pages);
+    twins.post("/notes", json!({ "notes": [note("a", 1), note("a", 2), note("a", 3), note("a", 4)] }));
+    twins.post("/edited", json!({ "notes": [mailed("a", "y", 1), note("a", 2), mailed("a", "x", 3), note("a", 4)] }));
+    for n in 1..4 {
+        for routes in [["/down", "/down-edited"], ["/down-edited", "/down"]] {
+            assert_eq!(numbers(&across(&mut twins, routes, n)), [4, 3, 2, 1], "{routes:?}");
+        }
+        for routes in [["/up", "/up-edited"], ["/up-edited", "/up"]] {
+            assert_eq!(numbers(&across(&mut twins, routes, n)), [1, 2, 3, 4], "{routes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_page_may_end_between_elements_that_differ_only_in_an_optional_field() {
+    let mut twins = twins!(pages);
+    let long = |end: &str| "m".repeat(600) + end;
+    let tied = [note("a", 1), mailed("a", &long("1"), 1), mailed("a", &long("2"), 1), mailed("a", "x", 1)];
+    let all = [&[mailed("a", "z", 0)][..], &tied, &[note("a", 2)]].concat();
+    twins.post("/edited", json!({ "notes": all }));
+    assert_eq!(walk(&mut twins, "/up-edited", Json::Null, 1), all);
+    assert!(walk(&mut twins, "/down-edited", Json::Null, 1).iter().eq(all.iter().rev()));
+
+    // A version without the field has one element for all of them, which stands for those that have not been shown.
+    twins.post("/notes", json!({ "notes": [note("a", 0), note("a", 1), note("a", 2)] }));
+    assert_eq!(numbers(&across(&mut twins, ["/up-edited", "/up"], 2)), [0, 1, 1, 2]);
+    assert_eq!(numbers(&across(&mut twins, ["/up-edited", "/up"], 5)), [0, 1, 1, 1, 1, 2]);
+    assert_eq!(numbers(&across(&mut twins, ["/down-edited", "/down"], 2)), [2, 1, 1, 0]);
+}
+
+#[test]
+fn a_cursor_is_short_however_alike_long_neighbours_are() {
+    let mut twins = twins!(pages);
+    let alike = |end: &str| note(&("\u{1}".repeat(4_000) + end), 0);
+    let all = [note("", 0), alike("a"), alike("b"), alike("c"), note("z", 0)];
+    all.iter().for_each(|note| _ = twins.post("/notes", json!({ "notes": [note] })));
+    for n in 1..5 {
+        assert!(twins.post("/down", json!({ "n": n })).body["next"].as_str().unwrap().len() < 800);
+    }
+    assert_eq!(walk(&mut twins, "/up", Json::Null, 1), all);
+    assert!(walk(&mut twins, "/down", Json::Null, 1).iter().eq(all.iter().rev()));
+
+    // The cursor's own element is not in the other set. Nothing is skipped, at the price of a repeat.
+    [0, 1, 3, 4].iter().for_each(|&index| _ = twins.post("/edited", json!({ "notes": [all[index]] })));
+    assert_eq!(across(&mut twins, ["/up", "/up-edited"], 3)[3..], [1, 3, 4].map(|it| all[it].clone()));
+    assert_eq!(across(&mut twins, ["/down", "/down-edited"], 3)[3..], [3, 1, 0].map(|it| all[it].clone()));
+}
+
+#[test]
+fn a_cursor_does_not_depend_on_the_element_after_its_page() {
+    let cursors = [77, 120, 1 << 40].map(|next| {
+        let mut twins = twins!(pages);
+        twins.post("/notes", json!({ "notes": [note("a", 50), note("a", next)] }));
+        twins.post("/up", json!({ "n": 1 })).body["next"].take()
+    });
+    assert!(cursors.iter().all(|cursor| cursor.is_string() && *cursor == cursors[0]), "{cursors:?}");
+}
+
+#[test]
+fn a_text_that_no_page_gave_is_refused() {
     let mut twins = twins!(pages);
     twins.post("/notes", json!({ "notes": notes() }));
-    for (cursor, status) in
-        [("6", 422), ("6G", 422), ("6A", 422), ("é", 422), ("null", 422), ("00", 200), ("ffff", 200)]
-    {
-        assert_eq!(twins.post("/down", json!({ "cursor": cursor, "n": 1 })).status, status, "{cursor}");
+    let given = twins.post("/down", json!({ "n": 1 })).body["next"].as_str().unwrap().to_owned();
+    let changed = (0..given.len()).map(|at| {
+        let other = if &given[at..=at] == "A" { "B" } else { "A" };
+        [&given[..at], other, &given[at + 1..]].concat()
+    });
+    let made_up = ["6", "6G", "é", "null", "00", "ffff", "p", &given[..given.len() - 4]].map(String::from);
+    for cursor in changed.chain(made_up) {
+        assert_eq!(twins.post("/down", json!({ "cursor": cursor, "n": 1 })).status, 422, "{cursor}");
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use becalm_data::{Text, Value as _};
-use becalm_interpret::Value;
+use becalm_interpret::{JsonText, Value};
 use becalm_ir::{Program, Type};
 use becalm_node::{Facts, Op};
 use fastrand::Rng;
@@ -38,14 +38,32 @@ fn a_value_comes_back_from_an_event_a_fold_a_set_and_a_maximum() {
     });
 }
 
+/// The value without its `?` fields, which pages look at last.
+fn without_extras(value: &serde_json::Value) -> serde_json::Value {
+    match value {
+        serde_json::Value::Array(items) => items.iter().map(without_extras).collect(),
+        serde_json::Value::Object(fields) => {
+            let ordinary = fields.iter().filter(|(name, _)| !name.starts_with("extra"));
+            ordinary.map(|(name, field)| (name.clone(), without_extras(field))).collect()
+        }
+        other => other.clone(),
+    }
+}
+
 #[test]
 fn a_set_of_any_type_has_the_same_cursors_as_in_the_reference_and_its_pages_have_all_of_it() {
     for_each_value(|twins, (n, ty), (number, value)| {
         let path = format!("/{n}/{}", number / 25);
         twins.post(&path, json!({ "value": value.to_json(ty, twins.reference.context.program) }));
         if number % 25 == 24 {
-            let paged = crate::pages::walk(twins, &format!("{path}/page"), json!(null), 1);
-            assert_eq!(json!(paged), twins.send("GET", &path, None, b"").body["all"]);
+            let (program, all) =
+                (twins.reference.context.program, twins.send("GET", &path, None, b"").body["all"].take());
+            let mut expected = all.as_array().unwrap().clone();
+            expected.sort_by_cached_key(|it| {
+                let ordinary = without_extras(it).to_string();
+                Value::from_json(JsonText::parse(ordinary.as_bytes()).unwrap(), ty, program).unwrap()
+            });
+            assert_eq!(crate::pages::walk(twins, &format!("{path}/page"), json!(null), 1), expected);
         }
     });
 }

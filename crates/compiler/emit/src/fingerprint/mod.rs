@@ -167,6 +167,7 @@ impl<'a> Digester<'a> {
             rules,
             variables: _,
             history: _,
+            erasures: _,
         } = program;
         self.callees(functions, services);
 

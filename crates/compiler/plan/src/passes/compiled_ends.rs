@@ -7,6 +7,7 @@
 //!
 //! **The condition.** The state is a lattice, and the step is one exchange. So the state cannot be erased, which takes a check
 //! first, and the merge need not first read how an earlier format stored its value. No arm has a `once`, which earns more time.
+//! No step takes a `page`, whose cursors need the key that only a flow is given.
 
 use becalm_ir::End;
 
@@ -14,7 +15,8 @@ use crate::{Action, Block, Pass, Plan, any_operation};
 
 pub fn run(plan: &mut Plan) {
     for index in 0..plan.gateway.len() {
-        if let Some(step) = only_step(plan, &plan.gateway[index].body) {
+        let handler = &plan.gateway[index];
+        if let Some(step) = only_step(plan, &handler.body).filter(|_| !handler.request.flow.has_page()) {
             plan.gateway[index].body.operations[step].rewrites.push(Pass::CompiledEnds);
         }
     }

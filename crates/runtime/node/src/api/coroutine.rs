@@ -117,10 +117,14 @@ impl Cx {
         self.0.arrived
     }
 
-    /// Gives it the secret from which its ids follow.
+    /// Gives it the secret from which its ids and the key of its cursors follow.
     pub fn with_seed(self, seed: u64) -> Cx {
         self.0.seed.set(seed);
         self
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.0.seed.get()
     }
 
     pub fn milliseconds_at_arrival(&self) -> i64 {

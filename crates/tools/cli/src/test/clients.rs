@@ -205,12 +205,26 @@ impl<'p> Run<'p> {
 
     fn attempt(&mut self, sent: &Rc<Sent>, client: Option<usize>) -> &mut Attempt<'p> {
         let (id, sent) = (self.attempts_made, sent.clone());
-        let mut ids = (0..).map(|index| becalm_node::uuid(u128::from(id) << 96 | index));
         let (request, now) = (&self.context.program.requests[sent.routed.request], START + self.now.as_millis() as i64);
-        let arrival = becalm_interpret::Arrival::new(request, now, || ids.next().expect("they do not end"));
+        let arrival = becalm_interpret::Arrival::new(request, now, || self.random_id(sent.statement));
         let event = Event::start_with(self.context, sent.routed.clone(), arrival);
         self.attempts_made += 1;
         self.attempts.push_mut(Attempt { id, event, sent, client, patience: None, is_delayed: false, call: None })
+    }
+
+    /// A cluster's ids have no order. So each may be the least or the greatest so far, and is otherwise left to chance.
+    fn random_id(&mut self, statement: Span) -> String {
+        self.ids_made += 1;
+        let (number, chance) = (u64::from(self.ids_made), hash(self.ids_made));
+        let (start, rank) = match self.order.choose(3) {
+            0 => (chance, None),
+            1 => (u64::from(!self.ids_made) << 16, Some("least")),
+            _ => (0xFFFF << 48 | number << 16, Some("greatest")),
+        };
+        if let Some(rank) = rank {
+            self.tell(statement, |_| format!("  its id `from random` is the {rank} so far"));
+        }
+        becalm_node::uuid(u128::from(start) << 64 | u128::from(number))
     }
 
     /// Gives an attempt one turn, and says whether it could use that.

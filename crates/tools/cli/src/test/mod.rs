@@ -102,16 +102,20 @@ fn judge_all(tested: &Tested, tests: &[&Test], effort: Effort) -> Vec<Verdict> {
 }
 
 fn report_marks(tested: &Tested, tried: &BTreeSet<Span>) {
-    let marks = races::marks(&tested.program);
+    let (marks, out_of_reach) = (races::marks(&tested.program), races::marks_out_of_reach(&tested.program));
+    let list =
+        |(span, reason): (&Span, &&str)| println!("  {}  {}", printable(&tested.place_of(*span)), printable(reason));
     let untried = Vec::from_iter(marks.iter().filter(|(span, _)| !tried.contains(span)));
-    if marks.is_empty() {
-        return;
-    } else if untried.is_empty() {
-        return println!("Every marked race has gone both ways.");
+    if !untried.is_empty() {
+        println!("\nNo test has made {} of the {} marked races go both ways:", untried.len(), marks.len());
+        untried.into_iter().for_each(list);
+    } else if !marks.is_empty() {
+        let which = if out_of_reach.is_empty() { "" } else { " that a test can try" };
+        println!("Every marked race{which} has gone both ways.");
     }
-    println!("\nNo test has made {} of the {} marked races go both ways:", untried.len(), marks.len());
-    for (span, reason) in untried {
-        println!("  {}  {}", printable(&tested.place_of(*span)), printable(reason));
+    if !out_of_reach.is_empty() {
+        println!("\nNo test can try these marks, since a test has one clock, and changes no setting or claim:");
+        out_of_reach.iter().for_each(list);
     }
 }
 

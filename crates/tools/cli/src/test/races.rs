@@ -64,7 +64,15 @@ impl Races {
     }
 }
 
-/// The reason of each mark that a test can try. No test changes a setting or a claim between two attempts, or has two clocks.
+/// The reason of each mark that no test can try, since none changes a setting or a claim between two attempts, or has two clocks.
+pub fn marks_out_of_reach(program: &Program) -> BTreeMap<Span, &str> {
+    let of_clocks = steps(program).filter(|step| step.op.reads_the_clock()).flat_map(|step| &step.ordered);
+    let of_settings = program.settings.iter().flat_map(|setting| &setting.ordered);
+    let of_claims = program.requests.iter().flat_map(|request| &request.claim_marks).map(|(_, mark)| mark);
+    of_clocks.chain(of_settings).chain(of_claims).map(|mark| (mark.span, mark.reason.as_str())).collect()
+}
+
+/// The reason of each mark that a test can try.
 pub fn marks(program: &Program) -> BTreeMap<Span, &str> {
     let of_states = program.states.iter().flat_map(|state| {
         let limit = if let StateKind::Lattice { limit, .. } = &state.kind { limit.as_ref() } else { None };

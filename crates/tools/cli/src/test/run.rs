@@ -33,6 +33,7 @@ pub struct Run<'p> {
     /// The events that have not ended, oldest first.
     pub attempts: Vec<Attempt<'p>>,
     pub attempts_made: u64,
+    pub ids_made: u32,
     /// The requests of which a copy arrives before each further statement, until time passes.
     pub delayed: Vec<Rc<Sent>>,
     /// Each with the variables that it saw. The latest is last.
@@ -66,6 +67,7 @@ impl<'p> Run<'p> {
             scope,
             attempts,
             attempts_made,
+            ids_made: 0,
             delayed,
             stubs,
             calls,

@@ -15,6 +15,15 @@ fn blocks(text: &str) -> impl Iterator<Item = (&str, &str)> {
     text.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap())
 }
 
+/// An ellipsis stands for the rest of a cursor, which depends on the cluster's secret.
+fn matches(output: &str, wanted: &str) -> bool {
+    let Some((start, end)) = wanted.split_once('…') else { return output == wanted };
+    let rest = output.strip_prefix(start).and_then(|rest| rest.strip_suffix(end));
+    rest.is_some_and(|rest| {
+        !rest.is_empty() && rest.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+    })
+}
+
 fn follow(section: &str) {
     let (dir, mut cluster) = (tempfile::tempdir().unwrap(), None);
     let becalm = Path::new(env!("CARGO_BIN_EXE_becalm")).parent().unwrap();
@@ -36,7 +45,9 @@ fn follow(section: &str) {
             let deadline = Instant::now() + Duration::from_secs(60);
             loop {
                 let output = shell.output().unwrap();
-                if output.status.success() && String::from_utf8_lossy(&output.stdout).trim_end() == wanted.trim_end() {
+                if output.status.success()
+                    && matches(String::from_utf8_lossy(&output.stdout).trim_end(), wanted.trim_end())
+                {
                     break;
                 }
                 assert!(Instant::now() < deadline, "{command}\n{}", printed(&output));

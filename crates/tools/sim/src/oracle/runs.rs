@@ -191,7 +191,7 @@ impl<'h> Runs<'h> {
                 }
                 Entry::Traced(_, Trace::Supplied { run, supplied }) => {
                     let Run::Request(attempt) = run else { unreachable!("only a gateway supplies values") };
-                    let arrival = Arrival { now: supplied.now.unwrap_or(0), ids: supplied.ids.clone() };
+                    let arrival = Arrival { now: supplied.now.unwrap_or(0), ids: supplied.ids.clone(), seed: 0 };
                     runs.attempts.entry(*attempt).and_modify(|it| it.arrival = arrival);
                 }
                 Entry::Traced(process, Trace::Began { run, step, op }) => {

@@ -5,7 +5,7 @@ mod edits;
 use std::collections::BTreeMap;
 
 use super::expiry::{FOR_GOOD, NEVER_EARLY};
-use becalm_interpret::{self as reference, Action, Answer, Event, Fault, Next, Resumed};
+use becalm_interpret::{self as reference, Action, Answer, Arrival, Event, Fault, Next, Resumed};
 use becalm_ir as ir;
 use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
 
@@ -136,7 +136,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
 
         let stored = attempt.steps.iter().find(|it| refused && it.wrote());
         require!(stored.is_none(), "a refused attempt leaves nothing", "it had done {stored:?}");
-        let mut event = Event::start_with(context, routed, attempt.arrival.clone());
+        let mut event =
+            Event::start_with(context, routed, Arrival { seed: self.judge.layout.seed, ..attempt.arrival.clone() });
         self.follow(Run::Request(id), &mut event, &attempt.steps, refused)?;
         self.enter(Run::Request(id), &attempt.steps, refused, NEVER);
         match reply {
