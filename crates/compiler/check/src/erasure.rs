@@ -39,8 +39,7 @@ impl Checker<'_> {
         if *home != role || home_key.number != self.values.number(&key.value) {
             return self.errors.push(elsewhere.also(once, "this is for another"));
         }
-        let mut steps = self.program.requests.iter().flat_map(|request| request.flow.all_steps());
-        if steps.any(|it| it.span == once && matches!(it.op, Op::Once { kept_for: None, .. })) {
+        if path.is_answer_kept_for_ever {
             let error = Diagnostic::new("the answer of an `erase` would be kept for ever", once, "this has no `for`")
                 .also(step.span, "this spares its own answer")
                 .explain("That answer is stored under the key's name, so that a client can repeat the request.")

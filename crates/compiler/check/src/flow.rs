@@ -39,6 +39,8 @@ pub struct Path {
     pub nonzero: Vec<Place>,
     /// The early answer on the way.
     pub answered: Option<Span>,
+    /// Whether the `once` on the way has no `for`.
+    pub is_answer_kept_for_ever: bool,
 }
 
 impl Path {
@@ -50,6 +52,7 @@ impl Path {
         self.has_counted |= matches!(&step.op, Op::Merge(merge) if merge.identity.is_some());
         match &step.op {
             Op::If { condition } => self.nonzero.extend(nonzero_if(condition, false)),
+            Op::Once { kept_for, .. } => self.is_answer_kept_for_ever = kept_for.is_none(),
             Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } => self.refused = None,
             Op::Seal { name, .. } | Op::Take { name, .. } => self.holds.push(HoldState::new(step, *name)),
             _ => {}
@@ -79,6 +82,7 @@ impl<'a> Checker<'a> {
             has_counted: false,
             nonzero: Vec::new(),
             answered: None,
+            is_answer_kept_for_ever: false,
         };
         self.flow(&request.flow, path);
         self.answers_are_private(request);

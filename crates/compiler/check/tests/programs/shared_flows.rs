@@ -98,3 +98,20 @@ fn flow_is_still_a_name() {
     let text = r#"request flow(flow: Int) = POST "/f"  flow |> reply flow  a |> reply {}  b |> reply 1"#;
     assert_eq!(titles(text), [""; 0]);
 }
+
+#[test]
+fn many_requests_that_share_a_long_flow_are_checked() {
+    let wait = r#"|> wait 1 days unless stop[k] ordered "either way" else => done "#.repeat(55);
+    let erase = r#"|> erase R[k] within 30 days ordered "either way" "#.repeat(55);
+    let expires = r#"expires after 100 years at R ordered "either way""#;
+    for (steps, lifetime) in [(wait, ""), (erase, expires)] {
+        let request =
+            |n| format!(r#"request q{n}(k: Text) = POST "/{n}" q{n} |> once k at R[k] for 1 day |> rest(k) "#);
+        let requests = String::from_iter((0..250).map(request));
+        let (_, checked) = crate::check(&format!(
+            "role R by k: Text, replicas 3  state stop at R: Flag {lifetime}
+            flow rest(k: Text) |> early reply {{}} {steps} |> done  {requests}"
+        ));
+        assert!(checked.is_ok());
+    }
+}

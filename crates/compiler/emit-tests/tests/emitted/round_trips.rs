@@ -39,14 +39,26 @@ fn a_value_comes_back_from_an_event_a_fold_a_set_and_a_maximum() {
 }
 
 /// The value without its `?` fields, which pages look at last.
-fn without_extras(value: &serde_json::Value) -> serde_json::Value {
-    match value {
-        serde_json::Value::Array(items) => items.iter().map(without_extras).collect(),
-        serde_json::Value::Object(fields) => {
-            let ordinary = fields.iter().filter(|(name, _)| !name.starts_with("extra"));
-            ordinary.map(|(name, field)| (name.clone(), without_extras(field))).collect()
+fn without_extras(program: &Program, ty: &Type, value: &Value) -> Value {
+    let without = |ty, value| without_extras(program, ty, value);
+    match (ty, value) {
+        (Type::List(item), Value::List(items)) => Value::List(items.iter().map(|it| without(item, it)).collect()),
+        (Type::Set(item), Value::Set(items)) => Value::Set(items.iter().map(|it| without(item, it)).collect()),
+        (Type::Map(key, item), Value::Map(map)) => {
+            let mut entries = Vec::from_iter(map.iter().map(|(k, v)| (without(key, k), without(item, v))));
+            entries.sort();
+            Value::Map(entries.into_iter().collect())
         }
-        other => other.clone(),
+        (Type::Record(fields), Value::Record(values)) => {
+            let ordinary = fields.iter().zip(values).filter(|((name, _), _)| !name.starts_with("extra"));
+            Value::Record(ordinary.map(|((_, ty), value)| without(ty, value)).collect())
+        }
+        (Type::Option(inner), Value::Variant(_, Some(payload))) => Value::option(Some(without(inner, payload))),
+        (Type::Enum(id), Value::Variant(index, Some(payload))) => {
+            let inner = program.enums[*id].variants[*index].1.as_ref().unwrap();
+            Value::Variant(*index, Some(without(inner, payload).into()))
+        }
+        _ => value.clone(),
     }
 }
 
@@ -60,8 +72,9 @@ fn a_set_of_any_type_has_the_same_cursors_as_in_the_reference_and_its_pages_have
                 (twins.reference.context.program, twins.send("GET", &path, None, b"").body["all"].take());
             let mut expected = all.as_array().unwrap().clone();
             expected.sort_by_cached_key(|it| {
-                let ordinary = without_extras(it).to_string();
-                Value::from_json(JsonText::parse(ordinary.as_bytes()).unwrap(), ty, program).unwrap()
+                let json = it.to_string();
+                let value = Value::from_json(JsonText::parse(json.as_bytes()).unwrap(), ty, program).unwrap();
+                without_extras(program, ty, &value)
             });
             assert_eq!(crate::pages::walk(twins, &format!("{path}/page"), json!(null), 1), expected);
         }
