@@ -27,12 +27,28 @@ fn output_of(command: &mut Command) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
+/// The relative links in the documents under this path whose files are missing.
+fn dead_links(path: &Path) -> Vec<String> {
+    if path.is_dir() {
+        return path.read_dir().unwrap().flat_map(|entry| dead_links(&entry.unwrap().path())).collect();
+    } else if path.extension().is_none_or(|it| it != "md") {
+        return Vec::new();
+    }
+    let text = std::fs::read_to_string(path).unwrap();
+    let prose = text.split('`').step_by(2);
+    let links = prose.flat_map(|it| it.split("](").skip(1)).filter_map(|rest| rest.split([')', '#']).next());
+    let is_dead = |link: &&str| !link.contains("://") && !path.parent().unwrap().join(link).exists();
+    links.filter(is_dead).map(|link| format!("{}: {link}", path.display())).collect()
+}
+
 #[test]
 fn the_archive_gives_a_becalm_that_runs_quillmart_outside_the_checkout() {
     let home = tempdir().unwrap();
     let home = home.path();
     let archive = output_of(Command::new(example("../packaging/build")).arg(BUILT).arg(home));
     output_of(command("tar", home, "--strip-components=1 -xf").arg(archive.trim_end()));
+    let dead = dead_links(&home.join("share/doc/becalm"));
+    assert!(dead.is_empty(), "{dead:?}");
     let installed = home.join("bin/becalm");
     output_of(&mut command(&installed, home, "new shop --example quillmart"));
 
