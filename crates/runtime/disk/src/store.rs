@@ -5,6 +5,8 @@
 //! tombstone, which compaction drops along with the key's older values. A node's checkpoint always has a value that is
 //! not empty, so its position outlasts its tombstones.
 
+#[cfg(test)]
+mod backlog_tests;
 mod reads;
 mod writes;
 
@@ -25,7 +27,7 @@ use super::fetch::Misses;
 use super::files::{create_folder, sync};
 use super::gate::{Gate, Merge};
 use super::manifest;
-use super::manifest::Manifest;
+use super::manifest::{MOST_RUNS, Manifest};
 use super::reaper::Reaper;
 use super::sums::Sums;
 use super::table_reader::TableReader;
@@ -38,6 +40,8 @@ const FIRST_LEVEL_TABLES: u8 = 8;
 const LARGE_STORE: u64 = 64 << 20;
 /// Checkpoints wait for compaction when this many more have piled up.
 const MAX_OVERDUE_RUNS: usize = 16;
+/// They wait at this many runs while all tables are merged. Half as many again may come while those are merged in turn.
+const MOST_RUNS_IN_A_LONG_MERGE: usize = MOST_RUNS * 2 / 3;
 /// Compaction's speed, in bytes a second, for the checkpoint that made it due and for each that has piled up since.
 const RATE_PER_RUN: u64 = 32 << 20;
 /// The most that one compaction takes from below the first level: a level is ten times the one above, and may overshoot.
@@ -74,6 +78,8 @@ pub struct Tree {
     largest_compaction: AtomicU64,
     compaction_rate: Arc<AtomicU64>,
     is_compacting_all: AtomicBool,
+    /// The runs that the first level had when the store was opened, or when a compaction last took any from it.
+    backlog: AtomicUsize,
     pub reaper: Reaper,
     pub misses: Misses,
 }
@@ -107,6 +113,7 @@ impl Tree {
         skip_table_ids(&tree);
         let largest_table = tree.current_version().iter_tables().map(|it| it.metadata.file_size).max().unwrap_or(0);
         let tree = Tree {
+            backlog: tree.l0_run_count().into(),
             tree,
             table_bytes: table_bytes(memory, largest_table),
             runs: RwLock::default(),
@@ -157,9 +164,13 @@ impl Tree {
     }
 
     /// [`Tree::compact_all`] can take minutes. Tables that pile up meanwhile slow reads, which is better than stopping writes.
+    /// Merging that backlog takes long too, so it may grow by half meanwhile. Each is thus at most half of the one before.
     pub fn compaction_is_behind(&self) -> bool {
-        let most = usize::from(self.first_level_tables()) + MAX_OVERDUE_RUNS;
-        self.tree.l0_run_count() >= most * if self.is_compacting_all.load(Relaxed) { 8 } else { 1 }
+        let most = match self.is_compacting_all.load(Relaxed) {
+            true => MOST_RUNS_IN_A_LONG_MERGE,
+            false => usize::from(self.first_level_tables()) + MAX_OVERDUE_RUNS,
+        };
+        self.tree.l0_run_count() >= most.max(self.backlog.load(Relaxed) * 3 / 2).min(MOST_RUNS)
     }
 
     /// Whether several more checkpoints can be written before compaction is behind.
@@ -226,7 +237,7 @@ impl Tree {
         let strategy =
             Leveled::default().with_l0_threshold(self.first_level_tables()).with_table_target_size(self.table_bytes);
         let before = self.tree.current_version().id();
-        self.change(|| self.gate.compact(|| self.tree.compact(Arc::new(strategy), SeqNo::MAX)))?;
+        self.compact(|| self.tree.compact(Arc::new(strategy), SeqNo::MAX))?;
         Ok(self.tree.current_version().id() != before)
     }
 
@@ -234,9 +245,19 @@ impl Tree {
     pub fn compact_all(&self) -> io::Result<()> {
         let _alone = self.compacting.lock().expect("no holder panics");
         self.is_compacting_all.store(true, Relaxed);
-        let outcome = self.change(|| self.gate.compact(|| self.tree.major_compact(self.table_bytes, SeqNo::MAX)));
+        let outcome = self.compact(|| self.tree.major_compact(self.table_bytes, SeqNo::MAX));
         self.is_compacting_all.store(false, Relaxed);
         outcome
+    }
+
+    fn compact(&self, compaction: impl FnOnce() -> lsm_tree::Result<()>) -> io::Result<()> {
+        let first_level = || self.tree.current_version().l0().list_ids();
+        let before = first_level();
+        self.change(|| self.gate.compact(compaction))?;
+        if !before.is_subset(&first_level()) {
+            self.backlog.store(self.tree.l0_run_count(), Relaxed);
+        }
+        Ok(())
     }
 
     /// Makes a change to the tree, which must enter the gate before it changes the manifest. If the error says that the

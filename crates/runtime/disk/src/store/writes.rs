@@ -7,6 +7,7 @@ use lsm_tree::{AbstractTree, InternalValue, SeqNo, Slice, Table, ValueType};
 
 use super::Tree;
 use crate::long_keys;
+use crate::manifest::MOST_RUNS;
 use crate::throttle::Throttle;
 
 /// Takes entries as [`long_keys`] stores them, and writes them as tables.
@@ -30,7 +31,7 @@ impl Tree {
         entries: impl Iterator<Item = io::Result<(Slice, Slice)>>,
         rate: impl Fn() -> u64,
     ) -> io::Result<()> {
-        self.change(|| self.add_tables(&self.write_tables(position, entries, rate)?))
+        self.add_run(|| self.write_tables(position, entries, rate))
     }
 
     /// Writes one checkpoint in parts, each on a thread of its own. `write` must give a part's entries to its second argument,
@@ -49,7 +50,7 @@ impl Tree {
             outcome.map(|outcome| (tables, outcome))
         };
         let mut outcomes = Vec::new();
-        self.change(|| {
+        self.add_run(|| {
             let written = std::thread::scope(|scope| {
                 let threads = Vec::from_iter(parts.into_iter().map(|part| scope.spawn(|| write(part))));
                 Vec::from_iter(threads.into_iter().map(|thread| thread.join()))
@@ -60,7 +61,7 @@ impl Tree {
                 tables.extend(own);
                 outcomes.push(outcome);
             }
-            self.add_tables(&tables)
+            Ok(tables)
         })?;
         Ok(outcomes)
     }
@@ -84,6 +85,12 @@ impl Tree {
         Ok(self.tree.flush_to_tables(values)?.map(|(tables, _)| tables).unwrap_or_default())
     }
 
+    /// Adds the tables that `write` gives as the newest run. If the manifest could list no more, it compacts first.
+    fn add_run(&self, write: impl FnOnce() -> lsm_tree::Result<Vec<Table>>) -> io::Result<()> {
+        while self.tree.l0_run_count() >= MOST_RUNS && self.compact_once()? {}
+        self.change(|| self.add_tables(&write()?))
+    }
+
     fn add_tables(&self, tables: &[Table]) -> lsm_tree::Result<()> {
         let ascend = |pair: &[Table]| pair[0].metadata.key_range.max() < pair[1].metadata.key_range.min();
         assert!(tables.windows(2).all(ascend), "a run's tables must ascend");
@@ -91,6 +98,8 @@ impl Tree {
             return Ok(());
         }
         self.gate.enter()?;
+        // The library would write the manifest all the same, and could not read it again.
+        assert!(self.tree.l0_run_count() < MOST_RUNS, "the manifest must have room for a run");
         self.tree.register_tables(tables, None, None, &[], SeqNo::MAX)
     }
 }
