@@ -35,8 +35,6 @@ use becalm_net::os;
 
 const IMAGES: &str = "images";
 const DISK_FAILED: &str = "cannot pin an image: the node's disk has failed";
-/// The most files of a released image whose space is freed in steps. Each of those is open meanwhile.
-const MOST_REAPED: usize = 32;
 
 /// An image that its node keeps until this is dropped.
 pub struct Pinned {
@@ -202,13 +200,13 @@ impl DiskState {
         loop {
             match jobs.recv_timeout(if pinned.is_empty() { Duration::MAX } else { self.options.look_every }) {
                 Ok(Job::Write(leased, start)) => self.answer(*leased, start, run, &mut pinned),
-                Ok(Job::Release(id)) => pinned.remove(&id).into_iter().for_each(|_| self.delete_image(id, MOST_REAPED)),
+                Ok(Job::Release(id)) => pinned.remove(&id).into_iter().for_each(|_| self.delete_image(id, true)),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if self.is_low.load(Relaxed) && !pinned.is_empty() {
                 tracing::warn!(images = pinned.len(), "deleting the pinned images to make room");
-                std::mem::take(&mut pinned).into_keys().for_each(|id| self.delete_image(id, 0));
+                std::mem::take(&mut pinned).into_keys().for_each(|id| self.delete_image(id, false));
             }
             self.count_images(&pinned);
             let mut ages = self.ages();
@@ -234,7 +232,7 @@ impl DiskState {
                 _ = request.reply.send(Ok(Pinned { image, id, jobs: request.jobs }));
             }
             Err(error) => {
-                self.delete_image(id, 0);
+                self.delete_image(id, false);
                 request.refuse(&error);
             }
         }
@@ -321,12 +319,12 @@ impl DiskState {
         }
     }
 
-    /// Up to `reaped` of the files that only this image keeps give their space back in steps.
-    fn delete_image(&self, id: u64, reaped: usize) {
+    /// If `in_steps`, the files that only this image keeps give their space back a little at a time.
+    fn delete_image(&self, id: u64, in_steps: bool) {
         let folder = self.image_folder(id);
         let files = [TABLES, LOG].into_iter().flat_map(|part| paths_in(&folder.join(part)).unwrap_or_default());
-        let own = files.filter(|path| fs::metadata(path).is_ok_and(|it| it.nlink() == 1));
-        own.take(reaped).for_each(|path| self.tree.reaper.adopt(&path));
+        let own = files.filter(|path| in_steps && fs::metadata(path).is_ok_and(|it| it.nlink() == 1));
+        own.for_each(|path| self.tree.reaper.adopt(&path));
         if let Err(error) = unless_missing(fs::remove_dir_all(&folder)) {
             tracing::warn!(%error, folder = %folder.display(), "cannot delete an image, which stays until the next start");
         }
