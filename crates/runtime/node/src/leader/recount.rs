@@ -69,7 +69,7 @@ pub(super) fn confirm_increment(cx: &Context, table: TableId, increment: &Increm
     }
 }
 
-/// Gives the first committed increments that have these hashes. No increment is ever deleted, so a search finds none too many.
+/// Gives the first committed increments that have these hashes.
 pub(super) fn list_increments(cx: &Context, table: TableId, hashes: Hashes, only_held: bool) -> Finding {
     if only_held && cx.env.held.is_none() {
         return Finding::Increments { stored: Vec::new(), end: hashes.end };

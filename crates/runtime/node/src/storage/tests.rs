@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use super::key::{Key, Keys, Space};
+use super::key::{Key, Keys, Space, hash_of};
 use super::{Cache, Checkpoint, Slot};
 use crate::{Config, Layout, Position, Store, Tuning};
 
@@ -265,4 +265,45 @@ fn an_item_outlasts_any_number_of_checkpoints_while_there_is_room_and_is_written
         model.cache.evict(1 << 20, false);
         assert!(model.cache.has(&key));
     }
+}
+
+/// A store that has these deletions too, under the names that a real one may have for them.
+struct WithDeletions(Shared, Vec<Key>);
+
+impl Store for WithDeletions {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.scan(from, to, visit)
+    }
+
+    fn scan_with_deleted(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        let mut all = self.0.0.borrow().clone();
+        all.extend(self.1.iter().map(|key| (key[..key.len() - 1].to_vec(), Vec::new())));
+        all.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+    }
+}
+
+#[test]
+fn a_search_neither_shows_nor_gives_a_key_that_has_no_value() {
+    let (keys, store) = (keys(), Shared::default());
+    let [stored, deleted, just_deleted, missing, written] = [1, 2, 3, 4, 5].map(|n| keys.lattice(0, &[n; 20]));
+    store.0.borrow_mut().extend([&stored, &just_deleted].map(|key| (key.to_vec(), vec![1])));
+    let mut cache = Cache::new(keys, Box::new(WithDeletions(store, vec![deleted.clone()])), PART_BYTES);
+    cache.get(&missing);
+    cache.put(&just_deleted, &[]);
+    cache.put(&written, &[1]);
+    let is_whole = |key: &[u8], _, value: &[u8]| {
+        assert!(key.len() == stored.len() && !value.is_empty());
+        true
+    };
+    let mut living = vec![stored.clone(), written];
+    living.sort();
+    assert_eq!(cache.search_hashes(Space::Lattice, keys.hashes(), usize::MAX, is_whole).0, living);
+    // A tombstone must reach the key that the cache knows to be missing.
+    assert_eq!([&deleted, &missing].map(|key| cache.lattice_keys_with(hash_of(key))), [vec![], vec![missing]]);
+    let from = u64::from(hash_of(&deleted));
+    assert_eq!(cache.search_hashes(Space::Lattice, from..keys.hashes().end, 1, is_whole).1, from + 1);
 }

@@ -14,9 +14,14 @@ use crate::random::Random;
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// A real store keeps only the start of a long key that it has deleted. Here a key is long if it has more than this.
+const LONGEST_DELETED_KEY: usize = 12;
+
 #[derive(Default)]
 pub struct Disk {
     store: Rc<RefCell<Map>>,
+    /// The deletions of the last checkpoint, each with an empty value, which a real store would have yet to drop.
+    deleted: Rc<RefCell<Map>>,
     checkpoint: Position,
     /// The synced batches after the checkpoint.
     log: VecDeque<Vec<u8>>,
@@ -40,7 +45,7 @@ pub struct Backup {
 impl Disk {
     pub fn recover(&self) -> Recovered {
         Recovered {
-            store: Box::new(Shared(self.store.clone())),
+            store: Box::new(Shared(self.store.clone(), self.deleted.clone())),
             checkpoint: self.checkpoint,
             batches: Box::new(self.log.clone().into_iter()),
             anchor: self.anchor.and(self.anchor.max(self.memory_anchor)),
@@ -84,6 +89,9 @@ impl Disk {
     pub fn finish_checkpoint(&mut self) {
         let Some(checkpoint) = self.unfinished.take() else { return };
         write(&mut self.store.borrow_mut(), checkpoint.entries());
+        let deleted = checkpoint.entries().filter(|(_, value)| value.is_empty());
+        let cut_short = |(key, _): (&[u8], _)| (key[..key.len().min(LONGEST_DELETED_KEY)].to_vec(), Vec::new());
+        self.deleted.replace(deleted.map(cut_short).collect());
         self.log.drain(..(checkpoint.position.0 - self.checkpoint.0) as usize);
         self.checkpoint = checkpoint.position;
     }
@@ -114,6 +122,7 @@ impl Disk {
     }
 
     pub fn restore(&mut self, backup: Backup) {
+        self.deleted = Rc::default();
         (self.store, self.checkpoint, self.log) = (Rc::new(backup.store.into()), backup.checkpoint, backup.log);
     }
 
@@ -130,7 +139,7 @@ impl Disk {
         // A real store knows which keys were written. The head of a long value may be, and yet be the same.
         // In a state that expires, it comes after a stamp.
         let is_head = |value: &[u8]| matches!(value, [0x80, 0, ..] | [0x81, 0, _, _, _, _, 0x80, 0, ..]);
-        let mut store = Shared(Rc::new(early.clone().into()));
+        let mut store = Shared(Rc::new(early.clone().into()), Rc::default());
         builder.count_all(&store);
         early
             .iter()
@@ -151,7 +160,7 @@ impl Disk {
             let mut tail = Tail::default();
             disk.log.iter().for_each(|batch| tail.read(batch));
             assert_eq!(tail.checkpoint(), Some(disk.checkpoint), "a tail follows its source's last checkpoint");
-            (Shared(disk.store.clone()), tail)
+            (Shared(disk.store.clone(), Rc::default()), tail)
         };
         let sources = Vec::from_iter(sources.iter().map(read));
         let sources = Vec::from_iter(sources.iter().map(|(store, tail)| HeirSource { store, tail }));
@@ -171,7 +180,8 @@ impl Disk {
     }
 }
 
-struct Shared(Rc<RefCell<Map>>);
+/// The entries, and the deletions.
+struct Shared(Rc<RefCell<Map>>, Rc<RefCell<Map>>);
 
 impl Store for Shared {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
@@ -198,6 +208,18 @@ impl Store for Shared {
         let store = self.0.borrow();
         let entries = store.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         entries.take_while(|(key, _)| key.as_slice() < to).all(|(key, value)| visit(key, value));
+    }
+
+    fn scan_with_deleted(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        let deleted = self.1.borrow();
+        let deleted = deleted.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).map(|(key, _)| &key[..]);
+        let (mut deleted, mut goes_on) = (deleted.take_while(|&key| key < to).peekable(), true);
+        self.scan(from, to, &mut |key, value| {
+            let earlier = std::iter::from_fn(|| deleted.next_if(|&it| it <= key));
+            goes_on = earlier.filter(|&it| it != key).all(|it| visit(it, &[])) && visit(key, value);
+            goes_on
+        });
+        _ = goes_on && deleted.all(|key| visit(key, &[]));
     }
 }
 

@@ -41,8 +41,23 @@ impl Cache {
     }
 
     /// The keys from the start of the range that are wanted by their stamp and their value or head, until about `budget` bytes of
-    /// the store have been read; and the hash after them. A key may be given for a value that it no longer has.
+    /// the store have been read; and the hash after them. A key may be given for a value that it no longer has, but not if it
+    /// has none. A deletion counts towards the budget, and `is_wanted` never sees it.
     pub fn search_hashes(
+        &self,
+        space: Space,
+        hashes: Hashes,
+        budget: usize,
+        is_wanted: impl Fn(&[u8], Option<Stamp>, &[u8]) -> bool,
+    ) -> (Vec<Key>, u64) {
+        let (mut found, end) = self
+            .search_known(space, hashes, budget, |key, stamp, value| !value.is_empty() && is_wanted(key, stamp, value));
+        found.retain(|key| self.find(key).is_none_or(|item| !item.value().is_empty()));
+        (found, end)
+    }
+
+    /// The same for the keys that have a value in the store, and for all that the cache has, even with no value.
+    fn search_known(
         &self,
         space: Space,
         hashes: Hashes,
@@ -53,7 +68,8 @@ impl Cache {
         self.store.scan_with_deleted(&bound(space, hashes.start), &bound(space, hashes.end), &mut |key, stored| {
             let (hash, (stamp, value)) = (u64::from(hash_of(key)), Stamp::split(key, stored));
             if hash < end {
-                found.extend(is_wanted(key, stamp, value).then(|| Key::from_slice(key)));
+                // The store may not have the whole name of a key that it has deleted.
+                found.extend((!stored.is_empty() && is_wanted(key, stamp, value)).then(|| Key::from_slice(key)));
                 size += key.len() + length_of(key, value);
                 end = if size > budget { hash + 1 } else { end };
             }
@@ -80,9 +96,9 @@ impl Cache {
         (found, end)
     }
 
-    /// Every lattice's key with this hash that the store or the cache knows of, even as one that has no value.
+    /// Every lattice's key with this hash that the store has, or that the cache knows of, even as one that has no value.
     pub fn lattice_keys_with(&self, hash: u32) -> Vec<Key> {
-        self.search_hashes(Space::Lattice, hash.into()..u64::from(hash) + 1, usize::MAX, |_, _, _| true).0
+        self.search_known(Space::Lattice, hash.into()..u64::from(hash) + 1, usize::MAX, |_, _, _| true).0
     }
 
     /// `stop_after` gives the first place at which the scan may stop, once it has taken in a hash.
