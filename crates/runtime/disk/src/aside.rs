@@ -101,7 +101,7 @@ impl Aside {
         self.root().join(number.to_string())
     }
 
-    fn root(&self) -> PathBuf {
+    pub fn root(&self) -> PathBuf {
         self.data.join("damaged")
     }
 }

@@ -1,6 +1,9 @@
 //! A file that is written in whole blocks, and around the page cache where that is understood.
+//!
+//! An asynchronous write can outlast the process that began it, and with that the lock on the data folder. But it keeps its
+//! own file open. So each of these files has a lock too, for which the next process waits before it reads any.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -21,6 +24,8 @@ pub struct BlockFile {
 impl BlockFile {
     pub fn open(path: &Path) -> io::Result<BlockFile> {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        // An anchor may be on a file system that has no locks.
+        _ = file.lock_shared();
         let device = file.metadata()?.dev();
         Ok(BlockFile { direct_to: os::write_directly(&file).then_some(device), file, buffer: Vec::new() })
     }
@@ -57,6 +62,17 @@ impl BlockFile {
     /// they need no metadata, and a sync ends by flushing the device's whole cache.
     pub fn is_synced_by(&self, other: &BlockFile) -> bool {
         self.direct_to.is_some() && self.direct_to == other.direct_to
+    }
+}
+
+/// Waits until this file is no longer open as a [`BlockFile`], and no write that was begun that way can still land.
+/// Whatever is wrong with the file shows when it is read.
+pub fn await_writes(path: &Path) {
+    if let Ok(file) = File::options().write(true).open(path)
+        && let Err(TryLockError::WouldBlock) = file.try_lock()
+    {
+        tracing::warn!(file = %path.display(), "waiting for the writes of an earlier process to end");
+        while file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use becalm_node::{DISK, WIRE};
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,7 +11,7 @@ use super::errors::damage;
 use super::folder::Folder;
 use super::identity::Identity;
 use super::tests::{options, scratch, snapshot};
-use super::{Log, Mark, Options, Tree};
+use super::{AnchorFile, Disk, Log, Mailbox, Mark, Options, Tree};
 use crate::ClusterIdentity;
 
 /// An identity as format 18 wrote it.
@@ -154,5 +155,24 @@ fn a_folder_is_nobodys_until_something_is_written_to_it() {
         let before = snapshot(data);
         assert!(format!("{:#}", start(data).unwrap_err()).contains("belongs to `b`"), "{file:?}");
         assert!(snapshot(data) == before, "it changed something");
+    }
+}
+
+/// A file that is still open stands for a write that has outlasted its process, and so holds that process's open file.
+#[test]
+fn a_start_waits_for_the_writes_of_an_earlier_process_to_its_anchor_and_its_log() {
+    for is_of_the_log in [false, true] {
+        let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
+        let (options, (mailbox, _reports)) = (options(folder.path()), Mailbox::new(poll.registry()).unwrap());
+        options.storage.prepare().unwrap();
+        let log = is_of_the_log.then(|| Log::recover(&options.storage.data.join("log"), Mark::origin(1), 1 << 20));
+        let anchor = (!is_of_the_log).then(|| AnchorFile::open(&options.storage.anchor, 1, None));
+        let writer = (log.transpose().unwrap(), anchor.transpose().unwrap());
+        std::thread::scope(|scope| {
+            let start = scope.spawn(|| drop(Disk::start(&options, &mailbox).unwrap()));
+            std::thread::sleep(Duration::from_millis(700));
+            assert!(!start.is_finished() && !options.storage.data.join("store").exists());
+            drop(writer);
+        });
     }
 }

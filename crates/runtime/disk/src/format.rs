@@ -61,6 +61,7 @@ mod tests {
             let mark = log.mark(Position(1)).encode(owner);
             tree.put(Position(1), [(FORMAT_KEY, &[tag][..]), (MARK_KEY, &mark[..])].into_iter(), u64::MAX).unwrap();
         }
+        drop(log);
         let started = Disk::start(&options, &Mailbox::new(poll.registry()).unwrap().0).map_err(|it| format!("{it:#}"));
         let replay = |(_disk, recovered): (Disk, becalm_node::Recovered)| {
             catch_unwind(AssertUnwindSafe(|| recovered.batches.collect())).map_err(|it| *it.downcast().unwrap())

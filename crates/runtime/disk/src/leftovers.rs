@@ -97,7 +97,7 @@ impl Leftovers {
     /// Deletes those of a founding's history, if `lacks_room` says so of their size in bytes.
     pub fn make_room(&self, founding: u64, lacks_room: impl Fn(u64) -> bool) -> io::Result<()> {
         let paths = paths_in(&self.folder())?;
-        for path in paths.iter().filter(|path| path.file_stem().is_some_and(|it| *it == *name_for(founding))) {
+        for path in paths.iter().filter(|path| is_of(path, founding)) {
             if lacks_room(size(path)?) {
                 tracing::warn!(folder = %path.display(), "deleting leftovers to make room or to erase them; the peers have it all");
                 fs::remove_dir_all(path)?;
@@ -114,6 +114,19 @@ impl Leftovers {
     pub fn folder(&self) -> PathBuf {
         self.data.join("leftovers")
     }
+}
+
+/// The folders in a data folder that may have what its log and store lack: data that was set aside, and leftovers of any
+/// history but that of its own `founding`.
+pub fn folders_with_other_data(data: &Path, founding: Option<u64>) -> io::Result<Vec<PathBuf>> {
+    let (aside, leftovers) = (Aside::of(data), Leftovers::of(data).folder());
+    let has_others = paths_in(&leftovers)?.iter().any(|path| founding.is_none_or(|it| !is_of(path, it)));
+    let damaged = (!aside.with_data()?.is_empty()).then(|| aside.root());
+    Ok(damaged.into_iter().chain(has_others.then_some(leftovers)).collect())
+}
+
+fn is_of(path: &Path, founding: u64) -> bool {
+    path.file_stem().is_some_and(|it| *it == *name_for(founding))
 }
 
 fn name_for(founding: u64) -> String {

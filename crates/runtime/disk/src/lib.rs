@@ -99,6 +99,7 @@ pub use folder::may_hide_a_rollback;
 use identity::Identity;
 use image::Share;
 use leftovers::Leftovers;
+pub use leftovers::folders_with_other_data;
 use log::Log;
 use metrics::Metrics;
 use origin::Origin;
@@ -257,6 +258,8 @@ impl Disk {
         options.storage.check()?;
         let here = options.detects_copies.then(|| Origin::of(&options.storage.anchor)).transpose()?;
         let folder = Folder::open(&options.storage.data, &options.identity, here.as_ref())?;
+        let segments = files::paths_in(&options.storage.data.join("log")).unwrap_or_default();
+        segments.iter().chain([&options.storage.anchor]).for_each(|file| blocks::await_writes(file));
         image::delete_all(&options.storage.data);
         let owner = folder.owner();
         let (anchors, found) =
