@@ -11,6 +11,7 @@ pub type Write<'a> = (&'a File, u64, &'a [u8]);
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub fn write_both(writes: [Write; 2]) -> Option<io::Result<()>> {
     use std::os::fd::AsRawFd;
+    use std::os::unix::fs::FileExt;
     use std::sync::Mutex;
 
     const WRITE: u16 = 1;
@@ -31,15 +32,18 @@ pub fn write_both(writes: [Write; 2]) -> Option<io::Result<()>> {
         request.aio_data = request.aio_nbytes;
         request
     });
-    let (pointers, mut submitted, mut outcome) = (requests.each_mut().map(std::ptr::from_mut), 0, Ok(()));
-    while submitted < pointers.len() && outcome.is_ok() {
+    let (pointers, mut submitted) = (requests.each_mut().map(std::ptr::from_mut), 0);
+    while submitted < pointers.len() {
         let rest = &pointers[submitted..];
         // SAFETY: the files and the bytes are borrowed until every request that was taken has ended, below.
         match unsafe { libc::syscall(libc::SYS_io_submit, context, rest.len(), rest.as_ptr()) } {
-            ..=0 => outcome = Err(io::Error::last_os_error()),
+            ..=0 => break,
             count => submitted += count as usize,
         }
     }
+    // A refusal says nothing of the disk. If anything is wrong with that, a plain write shows it.
+    let mut outcome =
+        writes[submitted..].iter().try_for_each(|(file, offset, bytes)| file.write_all_at(bytes, *offset));
     while submitted > 0 {
         // Each event has its request's `aio_data`, that request, its result, and one more number.
         let mut events = [[0i64; 4]; 2];
@@ -90,6 +94,31 @@ mod tests {
         for [first, second] in [[&files[0], &read_only], [&read_only, &files[0]]] {
             let error = write_both([(first, 0, b"x"), (second, 0, b"x")]).unwrap().unwrap_err();
             assert_eq!(error.raw_os_error(), Some(libc::EBADF));
+        }
+    }
+
+    #[test]
+    fn writes_that_the_system_refuses_to_queue_are_made_all_the_same() {
+        let step = |code: u32, k: u32, jf: u8| libc::sock_filter { code: code as u16, k, jt: 0, jf };
+        let refused = move |error: i32| {
+            let mut program = [
+                step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+                step(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_io_submit as u32, 1),
+                step(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | error as u32, 0),
+                step(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+            ];
+            let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+            // SAFETY: the program outlives the call, and filters only this thread's calls.
+            unsafe {
+                libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize);
+                assert_eq!(libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0usize, &program), 0);
+            }
+            let files = [(); 2].map(|()| tempfile::tempfile().unwrap());
+            write_both([(&files[0], 0, b"ab"), (&files[1], 0, b"c")]).unwrap().unwrap();
+            files.map(|file| io::read_to_string(file).unwrap())
+        };
+        for error in [libc::EAGAIN, libc::EINTR, libc::EPERM] {
+            assert_eq!(std::thread::spawn(move || refused(error)).join().unwrap(), ["ab", "c"]);
         }
     }
 }
