@@ -107,17 +107,18 @@ impl Cluster {
                 roles_in(&node(leaf).role).find_map(|role| pools.get(&(zone(leaf), Some(role.to_lowercase()))));
             dedicated.or(pools.get(&(zone(leaf), None))).unwrap_or(&all)
         };
-        let mut by_pool: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();
+        // A retired leaf may still be draining, so it needs a home. Those are dealt apart, to leave the others' shares even.
+        let mut by_pool: BTreeMap<(&[NodeId], bool), Vec<NodeId>> = BTreeMap::new();
         let mut homes = vec![None; self.nodes.len()];
         for leaf in leaves {
             if self.nodes.iter().any(|other| self.uses_hubs(node(leaf), other)) {
-                by_pool.entry(pool_of(leaf)).or_default().push(leaf);
+                by_pool.entry((pool_of(leaf), node(leaf).is_retired)).or_default().push(leaf);
             } else {
                 // This node will never contact its home hub, so it takes no share.
                 homes[leaf as usize] = Some([all[0]; 2]);
             }
         }
-        for (pool, mut leaves) in by_pool {
+        for ((pool, _), mut leaves) in by_pool {
             let spares = if pool.len() > 1 { pool } else { &all };
             leaves.retain(|&leaf| {
                 let beside = pool.iter().copied().find(|&hub| node(hub).machine == node(leaf).machine);

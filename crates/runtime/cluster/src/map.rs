@@ -184,6 +184,11 @@ impl Map {
         crate::write_durably(path, &serde_json::to_vec(self).expect("plain data"), 0o666)
     }
 
+    /// See [`Cluster::living`].
+    pub fn living(&self) -> impl Iterator<Item = (&Node, NodeId)> + Clone {
+        living(&self.nodes)
+    }
+
     /// The present layout, without its seed.
     pub fn layout(&self) -> Layout {
         let after = |layout: Layout, recut| layout.after(recut).expect("a committed recut fits the layout before it");
@@ -235,7 +240,17 @@ impl Map {
     }
 }
 
+/// The nodes that exist now, with their ids. A retired node stays in the list only so that the others keep theirs.
+fn living(nodes: &[Node]) -> impl Iterator<Item = (&Node, NodeId)> + Clone {
+    nodes.iter().zip(0..).filter(|(node, _)| !node.is_retired)
+}
+
 impl Cluster {
+    /// The nodes that are not retired, with their ids.
+    pub fn living(&self) -> impl Iterator<Item = (&Node, NodeId)> + Clone {
+        living(&self.nodes)
+    }
+
     /// The cluster with the map's machines and nodes.
     pub fn following(&self, map: Arc<Map>) -> Result<Cluster, Error> {
         if map.cluster != self.name {

@@ -226,6 +226,14 @@ fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
 }
 
 #[test]
+fn retired_nodes_take_no_share_of_the_hubs() {
+    let mut cluster = cluster(&[[("m0", "a"); 24].as_slice(), &[("m1", "a"); 3]].concat());
+    cluster.nodes[..18].iter_mut().for_each(|node| node.is_retired = true);
+    cluster.nodes[24..].iter_mut().for_each(|node| node.role = HUB.into());
+    assert_eq!(Vec::from_iter(cluster.hubs()[18..24].iter().map(|hubs| hubs.unwrap()[0])), [24, 24, 25, 25, 26, 26]);
+}
+
+#[test]
 fn a_hub_on_each_machine_carries_only_what_leaves_its_cell() {
     let places = [("m0", "a"), ("m1", "b"), ("m2", "c"), ("m3", "a"), ("m4", "b"), ("m5", "c")];
     let mut cluster = cluster(&places.repeat(3));
