@@ -44,6 +44,9 @@ pub struct Standing {
     pub is_held: bool,
     #[serde(default)]
     pub is_low_on_space: bool,
+    /// See [`becalm_node::Status::disk_unreadable`].
+    #[serde(default)]
+    pub is_unreadable: bool,
     /// See [`becalm_node::Status::founding`].
     pub founding: Option<u64>,
     pub lagging: Vec<NodeId>,
@@ -54,6 +57,14 @@ pub struct Standing {
     /// Whether the images that have been pinned since the last [`Order::Release`] keep erased bytes that a purge would take.
     #[serde(default)]
     pub image_is_stale: bool,
+}
+
+impl Standing {
+    /// Whether the replica has its shard's data, and a peer could catch up from it. `becalm status --ready` asks the same of
+    /// every replica, and so does a node of its peers before it deletes what it has set aside.
+    pub fn is_sound(&self) -> bool {
+        self.is_ready && !self.is_unreadable
+    }
 }
 
 /// What a replica leaves behind when it stops for a move. Its next start deletes this, so while it is there and the data

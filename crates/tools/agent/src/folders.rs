@@ -7,6 +7,8 @@
 //! NODE.withdrawn           the anchor of a replica that must not run here again. It may have the end of the log
 //! NODE.kept-NONCE          data that has been set aside for an operator, and its anchor
 //! ```
+//!
+//! A data folder that is a mount point cannot be renamed, so what is kept of it gets the last of these names within it.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -147,15 +149,28 @@ pub fn history(storage: &Storage) -> io::Result<History> {
 pub fn set_aside(storage: &Storage) -> io::Result<PathBuf> {
     let suffix = format!("{KEPT}{}", &nonce()[..8]);
     let kept = |path: &Path| PathBuf::from(std::ffi::OsString::from_iter([path.as_os_str(), suffix.as_ref()]));
-    for path in [&storage.anchor, &withdrawn_anchor(storage), &storage.data] {
-        unless_missing(fs::rename(path, kept(path)).and_then(|()| sync_parent(path)))?;
+    let rename = |path: &Path| unless_missing(fs::rename(path, kept(path)).and_then(|()| sync_parent(path)));
+    rename(&storage.anchor).and_then(|()| rename(&withdrawn_anchor(storage)))?;
+    match rename(&storage.data) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            let within = |folder: &Path, path: &Path| folder.join(path.file_name().expect("it has a name"));
+            let (paths, folder) = (contents(&storage.data)?, kept(&within(&storage.data, &storage.data)));
+            fs::create_dir(&folder)?;
+            paths.iter().try_for_each(|path| fs::rename(path, within(&folder, path)))?;
+            File::open(&folder)?.sync_all().and_then(|()| sync_parent(&folder)).map(|()| folder)
+        }
+        renamed => renamed.map(|()| kept(&storage.data)),
     }
-    Ok(kept(&storage.data))
 }
 
 /// The data folders that have been set aside.
 pub fn kept(dir: &Path) -> Vec<PathBuf> {
-    data_folders(dir, |name| name.contains(KEPT)).collect()
+    let within = data_folders(dir, |name| !name.contains(KEPT)).flat_map(|it| it.read_dir()).flatten().flatten();
+    data_folders(dir, |_| true).chain(within.map(|entry| entry.path())).filter(|path| is_kept(path)).collect()
+}
+
+fn is_kept(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().contains(KEPT))
 }
 
 pub fn half_deleted(dir: &Path) -> Option<PathBuf> {
@@ -168,28 +183,37 @@ fn data_folders(dir: &Path, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<I
 }
 
 pub fn finish_deleting(dir: &Path) -> io::Result<()> {
-    half_deleted(dir).iter().try_for_each(|folder| clear(folder))
+    half_deleted(dir).iter().try_for_each(|folder| clear(folder, &[]))
 }
 
-/// Deletes a replica's data, whose lock the caller holds, and its withdrawn anchor.
-pub fn delete_gently(storage: &Storage, _: &Proof) -> io::Result<()> {
+/// Deletes a replica's data, whose lock the caller holds, and its withdrawn anchor. The proof says nothing of what the replica
+/// had set aside. If there is any such data, it is kept, and this returns where.
+pub fn delete_gently(storage: &Storage, _: &Proof) -> io::Result<Option<PathBuf>> {
+    let founding = if let History::Of(founding) = history(storage)? { Some(founding) } else { None };
+    let spared = becalm_disk::folders_with_other_data(&storage.data, founding)?;
     let anchor = withdrawn_anchor(storage);
     unless_missing(fs::canonicalize(&anchor).and_then(fs::remove_file))?;
     unless_missing(fs::remove_file(&anchor))?;
-    unless_missing(clear(&storage.data))
+    unless_missing(clear(&storage.data, &spared))?;
+    (!spared.is_empty()).then(|| set_aside(storage)).transpose()
 }
 
 /// Frees a folder's space a little at a time. A file system that tells its device about many freed blocks at once makes
 /// the logs' syncs wait.
 ///
 /// The folder may be a link or a mount point, so it is emptied where it is. The note of its history goes last, since what a
-/// crash leaves is judged again.
-fn clear(folder: &Path) -> io::Result<()> {
-    shorten_all(folder)?;
+/// crash leaves is judged again. If anything in it is `spared`, the folder stays.
+fn clear(folder: &Path, spared: &[PathBuf]) -> io::Result<()> {
     let mut paths = contents(folder)?;
+    paths.retain(|path| !spared.contains(path));
+    shorten_all(&paths)?;
+    paths.retain(|path| path.symlink_metadata().is_ok());
     paths.sort_by_key(|path| (path.ends_with(HISTORY_FILE), path.is_dir()));
     for path in paths {
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+    }
+    if !spared.is_empty() {
+        return Ok(());
     }
     match if folder.is_symlink() { fs::remove_file(folder) } else { fs::remove_dir(folder) } {
         Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::DirectoryNotEmpty) => Ok(()),
@@ -203,19 +227,21 @@ fn contents(folder: &Path) -> io::Result<Vec<PathBuf>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         entries => {
             let paths = entries?.map(|entry| Ok(entry?.path()));
-            paths.filter(|path| !path.as_ref().is_ok_and(|path| path.ends_with(LOST_AND_FOUND))).collect()
+            paths
+                .filter(|path| !path.as_ref().is_ok_and(|path| path.ends_with(LOST_AND_FOUND) || is_kept(path)))
+                .collect()
         }
     }
 }
 
-fn shorten_all(folder: &Path) -> io::Result<()> {
-    for path in contents(folder)? {
+fn shorten_all(paths: &[PathBuf]) -> io::Result<()> {
+    for path in paths {
         let metadata = path.symlink_metadata()?;
         if metadata.is_dir() {
-            shorten_all(&path)?;
+            shorten_all(&contents(path)?)?;
         } else if metadata.is_file() && metadata.len() > FREED_AT_ONCE {
-            let file = File::options().write(true).open(&path)?;
-            fs::remove_file(&path)?;
+            let file = File::options().write(true).open(path)?;
+            fs::remove_file(path)?;
             // A file that has another name is still somebody's.
             for steps in (0..metadata.len() / FREED_AT_ONCE).rev().filter(|_| metadata.nlink() == 1) {
                 file.set_len(steps * FREED_AT_ONCE)?;
@@ -273,7 +299,7 @@ mod tests {
         let (storage, volume) = (with_data(Storage::under(home.path(), "store-1"), "old"), home.path().join("volume"));
         fs::rename(&storage.data, &volume).unwrap();
         std::os::unix::fs::symlink(&volume, &storage.data).unwrap();
-        clear(&storage.data).unwrap();
+        clear(&storage.data, &[]).unwrap();
         assert!(volume.read_dir().unwrap().next().is_none() && !storage.data.is_symlink());
     }
 }

@@ -1,9 +1,10 @@
 //! What becomes of a *leftover*: the data of a replica that has been retired, or placed on another machine, or its
 //! copy for a move that was called off.
 //!
-//! It is deleted only on proof that others have it: a majority of each shard that now has any of its keys is ready, under
-//! a founding that goes on with its history. Being ready is not enough, since a shard that was founded again may have begun
-//! empty. Data for which no such proof can ever come is set aside. `journal/deleting-on-proof.md` has the reasons.
+//! It is deleted only on proof that others have it: every replica of each shard that now has any of its keys is sound,
+//! under a founding that goes on with its history. Being sound is not enough, since a shard that was founded again may have
+//! begun empty. Nor is a majority, in which one copy may have a block that nobody has yet failed to read. Data for which
+//! no such proof can ever come is set aside. `journal/deleting-on-proof.md` has the reasons.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use becalm_operate::admin::Admin;
 
 use crate::heirs::Estate;
 use crate::messages::{Job, Report, Request, Stamp};
+use crate::tending::{BUSY_PAUSE, IDLE_PAUSE};
 use crate::{Agent, folders, plan};
 
 pub type Standings = BTreeMap<NodeId, Standing>;
@@ -26,6 +28,8 @@ pub struct Proof(());
 #[derive(Debug, PartialEq)]
 pub enum Fate {
     Superseded(Proof),
+    /// Its successors serve its history, but some replica of theirs is not sound. That can last, so it holds up no change.
+    Retained,
     /// Its successors have yet to say that they have it.
     Undecided,
     /// Its successors are of another history, or nothing shows which it is of.
@@ -54,8 +58,13 @@ pub fn fate(layout: &Layout, id: NodeId, history: History, standings: &Standings
     let most_are_ready = |shard, is_under: &dyn Fn(u64) -> bool| {
         most_of(layout.replicas(shard), standings, |it| it.is_ready && it.founding.is_some_and(is_under))
     };
+    let all_are_sound = |(&shard, &founding)| {
+        let is_sound = |it: &Standing| it.is_sound() && it.lagging.is_empty() && it.founding == Some(founding);
+        layout.replicas(shard).iter().all(|id| standings.get(id).is_some_and(is_sound))
+    };
     if descendants.iter().all(|(&shard, &founding)| most_are_ready(shard, &|it| it == founding)) {
-        Fate::Superseded(Proof(()))
+        let is_needless = matches!(history, History::Blank) || descendants.iter().all(all_are_sound);
+        if is_needless { Fate::Superseded(Proof(())) } else { Fate::Retained }
     } else if descendants.iter().any(|(&shard, &founding)| most_are_ready(shard, &|it| it != founding)) {
         unproven
     } else {
@@ -118,6 +127,10 @@ impl Agent {
             self.hosts(node) && !node.is_retired && !here.get(id).is_some_and(|it| it.is_ready)
         };
         let mut due = self.leftovers(cluster);
+        // A replica may have been placed here again, or an operator have deleted its folder.
+        let left = due.iter().map(|&id| self.storage(&cluster.nodes[id as usize]).data);
+        let left = BTreeSet::from_iter(left.chain(copies.iter().map(|(_, copy)| copy.data.clone())));
+        self.state().retained.retain(|folder| left.contains(folder));
         due.retain(|&id| {
             let estate = map.recuts.iter().find_map(|recut| Estate::of_source(map, recut, id));
             !estate.is_some_and(|estate| estate.heirs.iter().any(is_awaited))
@@ -134,7 +147,9 @@ impl Agent {
                 }));
                 // The end of a job wakes the tending, which would begin this one again at once.
                 if outcomes.iter().any(|outcome| matches!(outcome, Ok(false))) {
-                    std::thread::sleep(crate::tending::BUSY_PAUSE);
+                    let can_last =
+                        agent.map().is_some_and(|map| !map.is_changing()) && !agent.state().retained.is_empty();
+                    std::thread::sleep(if can_last { IDLE_PAUSE } else { BUSY_PAUSE });
                 }
                 outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
             });
@@ -175,17 +190,30 @@ impl Agent {
         let successors = BTreeSet::from_iter(layout.groups_over(shard.tier, layout.span(shard)).map(|it| it.shard));
         let successors = Vec::from_iter(successors.into_iter().flat_map(|shard| layout.replicas(shard)).copied());
         let judge = |standings: &Standings| fate(&layout, id, history, standings);
-        judge(&self.ask_about(map, &successors, |standings| judge(standings) != Fate::Undecided))
+        judge(
+            &self
+                .ask_about(map, &successors, |standings| !matches!(judge(standings), Fate::Undecided | Fate::Retained)),
+        )
     }
 
     /// Returns whether the data has gone.
     fn carry_out(&self, fate: Fate, node: &Node, storage: &Storage) -> Result<bool> {
+        if !matches!(fate, Fate::Undecided | Fate::Retained) {
+            self.state().retained.remove(&storage.data);
+        }
         match fate {
             Fate::Undecided => return Ok(false),
+            Fate::Retained => {
+                self.state().retained.insert(storage.data.clone());
+                return Ok(false);
+            }
             Fate::Superseded(proof) => {
                 let deleted = folders::withdraw_anchor(storage).and_then(|()| folders::delete_gently(storage, &proof));
-                deleted.with_context(|| format!("cannot delete {}", storage.data.display()))?;
+                let kept = deleted.with_context(|| format!("cannot delete {}", storage.data.display()))?;
                 self.log(format_args!("deleted the data that `{}` left here", node.name));
+                if let Some(kept) = kept {
+                    self.log(format_args!("keeps what `{}` had set aside as {}", node.name, kept.display()));
+                }
             }
             Fate::Forsaken => {
                 let kept = folders::set_aside(storage);

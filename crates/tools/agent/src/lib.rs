@@ -33,7 +33,7 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, Generation, Machine, Map, Node, Verdict};
@@ -87,7 +87,7 @@ struct State {
     ledger: Ledger,
     jobs: BTreeMap<Job, Progress>,
     /// How each job failed when it was last done, so that the log does not repeat that.
-    job_failures: BTreeMap<Job, String>,
+    job_failures: BTreeMap<Job, Failures>,
     departures: BTreeMap<Generation, Departure>,
     /// The verdicts that could not be saved. Such a one may yet have reached the disk, so the other is never given.
     unsaved_verdicts: BTreeMap<Generation, Verdict>,
@@ -97,12 +97,28 @@ struct State {
     stopped: BTreeSet<NodeId>,
     /// The leftover whose fate is being carried out.
     being_deleted: Option<NodeId>,
-    /// [`messages::Report`] explains these three.
+    /// [`messages::Report`] explains these four.
+    retained: BTreeSet<PathBuf>,
     failure: Option<String>,
     unsaved: Option<String>,
     hindrance: Option<String>,
     /// Counts the changes that another thread may have to act on.
     changes: u64,
+}
+
+/// A job's failures since it last succeeded.
+#[derive(Clone)]
+struct Failures {
+    first: Instant,
+    last: Instant,
+    error: String,
+}
+
+impl Failures {
+    /// Whether they went on for longer than the present attempt has, which may be a long copy that will succeed.
+    fn persist(&self) -> bool {
+        self.last.elapsed() < self.last - self.first
+    }
 }
 
 impl Agent {
@@ -128,6 +144,7 @@ impl Agent {
             departures: BTreeMap::new(),
             stopped: BTreeSet::new(),
             being_deleted: None,
+            retained: BTreeSet::new(),
             unsaved_verdicts: BTreeMap::new(),
             new_addresses: BTreeMap::new(),
             failure: None,
@@ -248,7 +265,10 @@ impl Agent {
         self.spawn("agent-job", move |agent| {
             if let Err(error) = work(agent) {
                 let error = format!("{error:#}");
-                if agent.state().job_failures.insert(job, error.clone()).is_none_or(|last| last != error) {
+                let (now, earlier) = (Instant::now(), agent.state().job_failures.get(&job).cloned());
+                let first = earlier.as_ref().map_or(now, |it| it.first);
+                agent.state().job_failures.insert(job, Failures { first, last: now, error: error.clone() });
+                if earlier.is_none_or(|it| it.error != error) {
                     agent.log(&error);
                 }
                 agent.state().jobs.insert(job, Progress { error: Some(error), ..Progress::default() });

@@ -81,8 +81,11 @@ pub struct Report {
     /// Whether the agent has no map, and its ledger has no vote.
     #[serde(default)]
     pub has_never_voted: bool,
-    /// Whether nothing is left here of earlier changes, so that their ports and their space are free.
+    /// Whether nothing is left here of earlier changes, so that their ports and their space are free, but for what is `retained`.
     pub is_tidy: bool,
+    /// The old data folders that stay until every replica that has their keys is sound.
+    #[serde(default)]
+    pub retained: Vec<PathBuf>,
     /// How many replicas the agent's map places on its machine.
     #[serde(default)]
     pub replicas: usize,
@@ -98,6 +101,9 @@ pub struct Report {
     /// Those of its nodes that answer.
     pub nodes: BTreeMap<NodeId, Standing>,
     pub jobs: Vec<(Job, Progress)>,
+    /// The jobs that keep failing.
+    #[serde(default)]
+    pub failing: Vec<Job>,
 }
 
 impl Report {

@@ -183,8 +183,8 @@ impl Scaler {
                 let addresses = Vec::from_iter(self.map.with_duty(duty).map(|machine| machine.address.as_str()));
                 println!("{title}: {}.", if addresses.is_empty() { "none".into() } else { addresses.join(", ") });
             }
-            let living = cluster.nodes.iter().filter(|node| !node.is_retired);
-            let ports = living.filter_map(|node| Some(cluster.machine_of(node).endpoint(node.http?.port())));
+            let ports =
+                cluster.living().filter_map(|(node, _)| Some(cluster.machine_of(node).endpoint(node.http?.port())));
             println!("Clients are served at {}.", Vec::from_iter(ports).join(", "));
         }
         self.name_old_data();
@@ -202,10 +202,15 @@ impl Scaler {
             for folder in report.into_iter().flat_map(|report| &report.kept) {
                 println!("{address} keeps {}, which may have data that no replica has.", folder.display());
             }
+            for folder in report.into_iter().flat_map(|report| &report.retained) {
+                println!("{address} keeps {} until every replica that has its keys is healthy.", folder.display());
+            }
             if let Some(unsaved) = report.and_then(|report| report.unsaved.as_ref()) {
                 println!("{address} {unsaved}. Its nodes stay as they were until it can.");
             }
-            if left.contains(&machine) && !report.is_some_and(|it| it.is_tidy && it.replicas == 0) {
+            if left.contains(&machine)
+                && !report.is_some_and(|it| it.is_tidy && it.retained.is_empty() && it.replicas == 0)
+            {
                 println!(
                     "{address} has left, but may still have its data. Run its agent until that has deleted it, or wipe its disks."
                 );

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use becalm_cluster::Map;
+use becalm_node::NodeId;
 use serde::Serialize;
 
 use crate::agreement::{Motion, Vote};
@@ -109,12 +110,17 @@ impl Agent {
             ids.retain(|&id| Estate::of_source(map, &open.recut, id).is_some());
         }
         let standings = with_each(&ids, |id| Some((id, admin.standing(&cluster.nodes[id as usize]).ok()?)));
-        let is_tidy = self.leftovers(&cluster).is_empty() && folders::half_deleted(&self.setup.dir).is_none();
+        let (leftovers, is_tidy) = (self.leftovers(&cluster), folders::half_deleted(&self.setup.dir).is_none());
         let (map, kept) = (self.map_beyond(known), folders::kept(&self.setup.dir));
         let (state, stamp) = (self.state(), Stamp::of(cluster.map.as_deref()));
         let mut retired = cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_retired && self.hosts(node));
-        let is_tidy =
-            is_tidy && !state.jobs.contains_key(&Job::Deletion) && retired.all(|(_, id)| state.stopped.contains(&id));
+        let is_retained = |id: NodeId| state.retained.contains(&self.storage(&cluster.nodes[id as usize]).data);
+        // What is retained is judged again and again.
+        let is_deleting = state.jobs.contains_key(&Job::Deletion) && state.retained.is_empty();
+        let is_tidy = is_tidy
+            && !is_deleting
+            && leftovers.into_iter().all(is_retained)
+            && retired.all(|(_, id)| state.stopped.contains(&id) || is_retained(id));
         let acceptor = &state.ledger.acceptor;
         let with_age = |it: &Progress| Progress { age: it.began.map_or(it.age, |at| at.elapsed()), ..it.clone() };
         Ok(Report {
@@ -125,6 +131,7 @@ impl Agent {
             ledger: state.ledger.id.clone(),
             hosts_all: self.setup.hosts_all,
             is_tidy,
+            retained: state.retained.iter().cloned().collect(),
             replicas,
             kept,
             failure: state.failure.clone(),
@@ -132,6 +139,7 @@ impl Agent {
             hindrance: state.hindrance.clone(),
             nodes: standings.into_iter().flatten().collect(),
             jobs: state.jobs.iter().map(|(&job, progress)| (job, with_age(progress))).collect(),
+            failing: state.job_failures.iter().filter(|(_, it)| it.persist()).map(|(&job, _)| job).collect(),
         })
     }
 }

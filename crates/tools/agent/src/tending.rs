@@ -16,7 +16,7 @@ use crate::{Agent, NODE_TIMEOUT, State, folders, with_each};
 
 /// The time between two tendings while something is changing, and otherwise. A new map cuts either short.
 pub const BUSY_PAUSE: Duration = Duration::from_millis(100);
-const IDLE_PAUSE: Duration = Duration::from_secs(1);
+pub const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const BUSY_AT_FIRST: Duration = Duration::from_secs(10);
 
 impl Agent {
@@ -97,7 +97,7 @@ impl Agent {
     }
 
     pub(crate) fn living_here(&self, cluster: &Cluster) -> Vec<NodeId> {
-        cluster.nodes.iter().zip(0..).filter(|(node, _)| self.hosts(node) && !node.is_retired).map(|it| it.1).collect()
+        cluster.living().filter(|(node, _)| self.hosts(node)).map(|it| it.1).collect()
     }
 
     /// Whether a node should be running on this machine.

@@ -7,15 +7,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use becalm_agent::{Agent, Agents, Setup};
-use becalm_cluster::{Cluster, MAP_FILE, Machine, Node};
+use becalm_cluster::{Cluster, DRAIN_LIMIT, MAP_FILE, Machine, Node};
 use becalm_net::os::session::Child;
-use becalm_operate::machine::{Starter, stop};
+use becalm_operate::machine::{Starter, is_running, signal, stop};
 use becalm_operate::place::{machine_at, named_apart};
 
 use crate::cluster::Existing;
 
 /// The least time between two starts of one node.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
+/// A node that should no longer run here has this long to hear of that, and to drain.
+const TIME_TO_END: Duration = DRAIN_LIMIT.saturating_add(Duration::from_secs(5));
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -69,7 +71,8 @@ pub fn run(args: Args) -> Result<()> {
         log,
     })?;
     agent.log(format_args!("the agent of `{name}` has started"));
-    let (mut keeper, mut seen) = (Keeper { agent: &agent, starter, children: Vec::new(), tried: BTreeMap::new() }, 0);
+    let (children, tried, unwanted) = Default::default();
+    let (mut keeper, mut seen) = (Keeper { agent: &agent, starter, children, tried, unwanted }, 0);
     loop {
         keeper.keep();
         agent.await_change(&mut seen, LOOK_EVERY);
@@ -95,6 +98,8 @@ struct Keeper<'a> {
     children: Vec<(String, Child)>,
     /// When each node was last started, or failed to be.
     tried: BTreeMap<String, Instant>,
+    /// Since when each node has been running that the map has retired or placed elsewhere.
+    unwanted: BTreeMap<String, Instant>,
 }
 
 impl Keeper<'_> {
@@ -108,14 +113,33 @@ impl Keeper<'_> {
                 .inspect(|status| agent.log(format_args!("`{name}` has ended ({status})")))
                 .is_none()
         });
-        let elsewhere = agent.with_wanted(|cluster, wanted| {
+        let mut gone = agent.with_wanted(|cluster, wanted| {
             wanted.iter().for_each(|node| self.start(node));
-            let moved = cluster.nodes.iter().filter(|node| !agent.hosts(node) && !node.generation.is_of_the_file());
-            Vec::from_iter(moved.filter(|node| !node.has_disk()).map(|node| node.name.clone()))
+            let has_moved = |node: &Node| !agent.hosts(node) && !node.generation.is_of_the_file();
+            let is_done = |node: &Node| agent.hosts(node) && node.is_retired && !wanted.contains(&node);
+            let gone = cluster.nodes.iter().filter(|node| has_moved(node) || is_done(node));
+            Vec::from_iter(gone.map(|node| (node.name.clone(), has_moved(node) && !node.has_disk())))
         });
-        // A replica that has been placed elsewhere stops by itself. This fails only if nothing was ever started here.
-        if !elsewhere.is_empty() {
-            _ = stop(&self.starter.dir, &elsewhere, false);
+        gone.retain(|(name, _)| is_running(&self.starter.dir, name));
+        self.unwanted.retain(|name, _| gone.iter().any(|it| it.0 == *name));
+        for (name, is_untold) in gone {
+            self.end(name, is_untold);
+        }
+    }
+
+    /// A replica that has been placed elsewhere stops by itself, and the tending tells a retired node to. One that is stuck, as
+    /// on a failed disk, hears nothing, and so is killed. Nobody else tells a gateway or a hub that has been placed elsewhere.
+    fn end(&mut self, name: String, is_untold: bool) {
+        let is_new = !self.unwanted.contains_key(&name);
+        let since = self.unwanted.entry(name.clone()).or_insert_with(Instant::now);
+        let is_overdue = since.elapsed() > TIME_TO_END;
+        if is_overdue {
+            self.agent.log(format_args!("kills `{name}`, which has no place here any more, and does not stop"));
+            *since = Instant::now();
+        }
+        if is_overdue || is_new && is_untold {
+            // This fails only if the node has just gone.
+            _ = signal(&self.starter.dir, &name, is_overdue);
         }
     }
 

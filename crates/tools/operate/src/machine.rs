@@ -152,6 +152,16 @@ pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> 
     Ok(stopped)
 }
 
+/// Tells a node that was started in `dir` to drain, or kills it `at_once`. Unlike [`stop`], this does not wait: a process
+/// whose disk hangs may never end.
+pub fn signal(dir: &Path, node: &str, at_once: bool) -> Result<()> {
+    [dir, &dir.join("pids")].into_iter().try_for_each(own_folder)?;
+    if let Some(pid) = pid_in(&dir.join("pids").join(node))?.filter(|_| is_running(dir, node)) {
+        kill_process(pid, if at_once { Signal::KILL } else { Signal::TERM })?;
+    }
+    Ok(())
+}
+
 /// Whether a node that was started in `dir` has yet to end. It may be paused.
 pub fn is_running(dir: &Path, node: &str) -> bool {
     File::open(dir.join("pids").join(node)).is_ok_and(|file| is_locked(&file).unwrap_or(true))

@@ -71,6 +71,7 @@ impl Orders {
             is_draining: status.draining,
             is_held: status.held.is_some(),
             is_low_on_space: status.disk_low,
+            is_unreadable: status.disk_unreadable,
             founding: status.founding,
             lagging: status.lagging,
             recut: node.recut_state(),

@@ -46,9 +46,10 @@ fn fate_beside(map: &Map, history: History, ready: &[(usize, u64)]) -> Fate {
 }
 
 #[test]
-fn a_source_goes_only_once_most_replicas_of_every_heir_are_ready_in_its_history() {
+fn a_source_goes_only_once_every_replica_of_every_heir_is_ready_in_its_history() {
     let split = recut(&founded(3, 3, 1), 2, &[FIRST]);
-    assert_eq!(fate_beside(&split, History::Of(FIRST), &[(2, FIRST), (3, FIRST)]), SUPERSEDED);
+    assert_eq!(fate_beside(&split, History::Of(FIRST), &[(3, FIRST), (3, FIRST)]), SUPERSEDED);
+    assert_eq!(fate_beside(&split, History::Of(FIRST), &[(2, FIRST), (3, FIRST)]), Fate::Retained);
     assert_eq!(fate_beside(&split, History::Of(FIRST), &[(3, FIRST), (1, FIRST)]), Fate::Undecided);
     assert_eq!(fate_beside(&split, History::Of(FIRST), &[(3, FIRST), (3, RECOVERED)]), Fate::Forsaken);
 }
@@ -78,9 +79,49 @@ fn data_from_before_a_forced_recovery_is_kept_although_the_shard_was_split_after
 #[test]
 fn the_data_of_a_replica_that_is_elsewhere_goes_only_if_it_is_blank_or_of_its_shards_history() {
     let map = founded(3, 3, 1);
-    assert_eq!(fate_beside(&map, History::Of(FIRST), &[(2, FIRST)]), SUPERSEDED);
+    assert_eq!(fate_beside(&map, History::Of(FIRST), &[(3, FIRST)]), SUPERSEDED);
+    assert_eq!(fate_beside(&map, History::Of(FIRST), &[(2, FIRST)]), Fate::Retained);
     assert_eq!(fate_beside(&map, History::Of(FIRST), &[(1, FIRST)]), Fate::Undecided);
     assert_eq!(fate_beside(&map, History::Of(FIRST), &[(3, RECOVERED)]), Fate::Forsaken);
     assert_eq!(fate_beside(&map, History::Unknown, &[(3, FIRST)]), Fate::Forsaken);
     assert_eq!(fate_beside(&map, History::Blank, &[(3, FIRST)]), SUPERSEDED);
+}
+
+#[test]
+fn data_is_retained_while_a_successor_cannot_read_its_store_or_lags() {
+    let map = founded(3, 3, 1);
+    let (replicas, sound) =
+        (&map.first.tiers[0][0], Standing { is_ready: true, founding: Some(FIRST), ..Standing::default() });
+    for ill in
+        [Standing { is_unreadable: true, ..sound.clone() }, Standing { lagging: vec![replicas[2]], ..sound.clone() }]
+    {
+        let standings = replicas.iter().copied().zip([sound.clone(), ill, sound.clone()]).collect();
+        assert_eq!(fate(&map.layout(), replicas[0], History::Of(FIRST), &standings), Fate::Retained);
+    }
+}
+
+#[test]
+fn what_a_replica_had_set_aside_outlives_the_rest_of_its_folder() {
+    let own = format!("leftovers/of-founding-{FIRST:016x}/1");
+    let other = format!("leftovers/of-founding-{RECOVERED:016x}/1");
+    for (file, is_kept) in [
+        ("damaged/1/log/1", true),
+        ("leftovers/1", true),
+        (&other, true),
+        (&own, false),
+        ("damaged/1/incarnation", false),
+    ] {
+        let home = tempfile::tempdir().unwrap();
+        let storage = Storage::under(home.path(), "store-1");
+        storage.prepare().unwrap();
+        for path in [file, "log/1"].map(|it| storage.data.join(it)) {
+            std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, "data")).unwrap();
+        }
+        folders::note_history(&storage, FIRST).and_then(|()| folders::withdraw_anchor(&storage)).unwrap();
+        let kept = Vec::from_iter(folders::delete_gently(&storage, &Proof(())).unwrap());
+        assert_eq!((kept.len(), &kept), (is_kept.into(), &folders::kept(home.path())), "{file}");
+        assert!(
+            kept.iter().all(|it| it.join(file).exists() && !it.join("log").exists()) && !folders::has_any(&storage)
+        );
+    }
 }

@@ -64,7 +64,7 @@ impl Fitness<'_> {
 
     /// Some node must run the same. While an edit is being rolled out, either build will do.
     fn compare(&self, map: &Map, node: &Node, build: &Deployed) -> Result<()> {
-        let mut others = Vec::from_iter(map.nodes.iter().zip(0..).filter(|(other, _)| !other.is_retired));
+        let mut others = Vec::from_iter(map.living());
         // Only nodes that serve clients need be restarted to serve another version, so only they show which is served.
         let is_last_resort = |other: &Node| node.http.is_some() && other.http.is_none();
         others.sort_by_key(|(other, _)| (is_last_resort(other), other.role != node.role));

@@ -15,6 +15,8 @@ mod targets;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod turn;
+#[cfg(test)]
+mod turn_tests;
 
 use std::collections::BTreeSet;
 

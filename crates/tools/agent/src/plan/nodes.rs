@@ -24,7 +24,7 @@ pub fn all(map: &Map) -> impl Iterator<Item = &Node> {
 
 /// The nodes of a role that are not retired, with their ids.
 pub fn living<'a>(map: &'a Map, role: &'a str) -> impl Iterator<Item = (&'a Node, NodeId)> {
-    map.nodes.iter().zip(0..).filter(move |(node, _)| !node.is_retired && node.has_role(role))
+    map.living().filter(move |(node, _)| node.has_role(role))
 }
 
 /// How many nodes a machine has, or is about to have.

@@ -111,7 +111,7 @@ fn check_silence(map: &Map, silences: &BTreeMap<String, Duration>) -> Result<()>
 /// That majority may be held, since `resume` waits for every replica.
 fn check_peers(map: &Map, survey: &Survey, orphans: &[NodeId], is_removed: bool) -> Result<()> {
     let (layout, name) = (map.layout(), |id: NodeId| &map.nodes[id as usize].name);
-    let healthy = |id: &NodeId| survey.standing(map, *id).filter(|it| it.is_ready && (is_removed || !it.is_held));
+    let healthy = |id: &NodeId| survey.standing(map, *id).filter(|it| it.is_sound() && (is_removed || !it.is_held));
     for &orphan in orphans {
         let replicas = layout.shard_and_index(orphan).map_or(&[][..], |(shard, _)| layout.replicas(shard));
         let peers = || replicas.iter().filter(|&&peer| peer != orphan);

@@ -6,6 +6,7 @@ use anyhow::Result;
 use becalm_cluster::{Machine, Map, Node, Standing};
 use becalm_node::NodeId;
 
+use super::replacement::is_leaving;
 use super::{Step, host_of};
 use crate::Agents;
 use crate::messages::{Job, Progress, Report};
@@ -50,7 +51,7 @@ impl Survey {
         self.report(&host_of(map, &map.nodes[node as usize].machine).name)
     }
 
-    /// Whether an agent has this version of the map, and no data that is left from before.
+    /// Whether an agent has this version of the map, and nothing left to do for an earlier one.
     pub fn is_up_to_date(&self, map: &Map, host: &str) -> bool {
         self.report(host).is_some_and(|report| report.is_tidy && report.stamp.version == map.version)
     }
@@ -93,15 +94,27 @@ impl Survey {
     pub fn is_ailing(&self, map: &Map, replicas: &[NodeId], id: NodeId) -> bool {
         let lags = replicas.iter().filter_map(|&peer| self.standing(map, peer)).any(|it| it.lagging.contains(&id));
         let is_stuck = |it: &Standing| it.is_low_on_space && it.is_checkpointing;
+        let fails =
+            |to: &Node| self.report(&to.machine).is_some_and(|it| it.failing.contains(&Job::Arrival(to.generation)));
+        let cannot_be_copied = map.moves.iter().any(|open| open.node == id && fails(&open.to));
         self.report_on(map, id).is_some()
-            && (lags || self.standing(map, id).is_none_or(|it| !it.is_ready || is_stuck(it)))
+            && (lags || cannot_be_copied || self.standing(map, id).is_none_or(|it| !it.is_sound() || is_stuck(it)))
     }
 
-    /// A machine keeps its old data until what has taken the place of that is ready.
+    /// A machine keeps its old data until what has taken the place of that is sound. Nothing waits for a deletion that must
+    /// itself wait for a repair.
     pub fn unfinished_step(&self, map: &Map) -> Option<String> {
         let is_behind = |report: &Report| map.version > map.first.version && report.stamp.version < map.version;
-        let is_at_work = |report: &Report| report.unsaved.is_none() && (!report.is_tidy || is_behind(report));
-        let (host, report) = self.0.iter().find(|(_, report)| report.as_ref().is_ok_and(is_at_work))?;
+        let is_sound = |id| self.standing(map, id).is_some_and(|it| it.is_sound() && it.lagging.is_empty());
+        let all_are_sound = || map.nodes.iter().zip(0..).all(|(node, id)| !node.keeps_data() || is_sound(id));
+        let is_deleting = |report: &Report| !report.is_tidy || !report.retained.is_empty() && all_are_sound();
+        let is_at_work = |report: &Report| report.unsaved.is_none() && (is_deleting(report) || is_behind(report));
+        // A machine may be leaving because it can do nothing more. `becalm scale` then says that it may still have data.
+        let is_given_up = |host, report: &Report| {
+            is_leaving(map, host) && super::nodes::load(map, host) == 0 && report.trouble().is_some()
+        };
+        let (host, report) =
+            self.0.iter().find(|(host, it)| it.as_ref().is_ok_and(|it| is_at_work(it) && !is_given_up(host, it)))?;
         let why = report.as_ref().ok().and_then(Report::trouble).map(|trouble| format!(": {trouble}"));
         Some(format!("{host} has yet to finish an earlier step{}", why.unwrap_or_default()))
     }
@@ -119,7 +132,8 @@ impl Survey {
             None => Some((0, id, "is down")),
             Some(standing) if standing.is_held && !may_be_held => Some((1, id, "is held after a forced recovery")),
             Some(standing) if !standing.is_ready => Some((2, id, "is not ready")),
-            Some(standing) => standing.lagging.first().map(|&peer| (3, peer, "lags behind its peers")),
+            Some(standing) if !standing.is_sound() => Some((3, id, "cannot read a part of its store")),
+            Some(standing) => standing.lagging.first().map(|&peer| (4, peer, "lags behind its peers")),
         });
         let unhealthy = troubles.min().map(|(_, id, trouble)| format!("{} {trouble}", name(id)));
         unattended.map_or(unhealthy, |host| self.absence_of(host))

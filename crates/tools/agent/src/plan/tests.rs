@@ -221,7 +221,7 @@ fn a_list_with_a_byte_order_mark_and_carriage_returns_is_read_as_a_clean_one() {
     assert!(parse_list("a\n\na b c").unwrap_err().to_string().contains("line 3"));
 }
 
-struct AllFit;
+pub struct AllFit;
 
 impl Inspector for AllFit {
     fn would_run(&self, _: &Machine, _: &Map, _: u32) -> anyhow::Result<Deployed> {
@@ -359,6 +359,15 @@ fn a_dead_machine_of_a_held_shard_is_replaced_if_an_operator_removes_it() {
     let mut map = wish(&list([0, 2, 4], 3)).apply(&founded(3, 3, 1)).unwrap();
     held(&mut map).unwrap();
     assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_keys()), ["m0", "m2", "m4"]);
+}
+
+#[test]
+fn no_machine_is_replaced_while_another_replica_cannot_read_its_store() {
+    let unreadable = Standing { is_unreadable: true, ..Standing::default() };
+    for mut map in [with_spares(3, "a z1 spare"), wish(&list([0, 2, 4], 3)).apply(&founded(3, 3, 1)).unwrap()] {
+        let outcome = after_silence_beside(unreadable.clone(), &mut map, &["m1"], 999, &["m1"]);
+        assert!(outcome.unwrap_err().contains("is not healthy either"));
+    }
 }
 
 /// `resume` may need an upgrade first, and that waits for the change to end.

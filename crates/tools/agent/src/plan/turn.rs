@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use becalm_cluster::{Map, OpenRecut};
+use becalm_cluster::{Generation, Map, Node, OpenRecut};
 use becalm_node::NodeId;
 
 use super::replacement::{is_leaving, replace_the_ailing, replace_the_dead};
-use super::{Fitness, Survey, next_steps, ports, record_verdicts};
+use super::{Fitness, Step, Survey, next_steps, ports, record_verdicts};
 use crate::heirs::Estate;
 
 /// The least time between two attempts, in which the groups work off what has waited, or the last recut's heirs start.
@@ -21,6 +21,8 @@ const QUICK_ROUND: Duration = Duration::from_millis(250);
 const SLOW_ROUND: Duration = Duration::from_millis(700);
 /// The machines' builds are checked between rounds, but no more often than this, since each check lengthens the next round.
 const BETWEEN_CHECKS: Duration = Duration::from_secs(3);
+/// The time that balancers and other followers of the map have to learn of a new port for clients, before it is counted on.
+const FOLLOWERS_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Timers {
@@ -32,6 +34,8 @@ pub struct Timers {
     pub attempt: Option<(u64, Instant)>,
     /// Since when each replica that is to leave its machine has been in no state to.
     ailing_since: BTreeMap<NodeId, Instant>,
+    /// Since when each gateway and front has been ready where it is.
+    serving_since: BTreeMap<(NodeId, Generation), Instant>,
     /// The version beyond which some agent had accepted a map, at the last turn.
     doubted: Option<u64>,
     /// How long the last round of copying took, and how long ago the present one began.
@@ -55,6 +59,29 @@ impl Timers {
             layout.shards().map(|it| layout.replicas(it)).flat_map(|all| all.iter().map(move |&id| (all, id)));
         let leavers = replicas.filter(|&(_, id)| is_leaving(map, &map.nodes[id as usize].machine));
         time(&mut self.ailing_since, leavers.filter(|&(all, id)| survey.is_ailing(map, all, id)).map(|it| it.1), now);
+        let is_ready = |id| survey.standing(map, id).is_some_and(|it| it.is_ready);
+        let serving = map.living().filter(|&(node, id)| node.http.is_some() && is_ready(id));
+        time(&mut self.serving_since, serving.map(|(node, id)| (id, node.generation)), now);
+    }
+
+    /// Whether a step would close a port for clients before those who follow the map can know of the ports that replace it.
+    /// A gateway waits for all that are new. A front, whose shard moves one replica at a time, needs just one that is known.
+    fn is_too_soon_for(&self, map: &Map, step: &Step, now: Instant) -> bool {
+        let is_known = |(node, id): (&Node, NodeId)| {
+            let since = self.serving_since.get(&(id, node.generation));
+            node.generation <= Generation::OF_AN_HEIR || since.is_some_and(|&since| now - since >= FOLLOWERS_TIME)
+        };
+        let others = |own: NodeId| map.living().filter(move |&(node, id)| node.http.is_some() && id != own);
+        match *step {
+            Step::Stop(id) if map.nodes[id as usize].http.is_some() => {
+                !others(id).filter(|(node, _)| !is_leaving(map, &node.machine)).all(is_known)
+            }
+            Step::Move { node, .. } if map.nodes[node as usize].http.is_some() => {
+                let mut still = others(node).filter(|&(_, id)| map.moves.iter().all(|open| open.node != id)).peekable();
+                still.peek().is_some() && !still.any(is_known)
+            }
+            _ => false,
+        }
     }
 
     /// An agent that leaves the planning to another does not hear who comes back meanwhile.
@@ -109,7 +136,10 @@ impl Turn {
             }
         } else if edited.goal.is_some() {
             for step in next_steps(&edited)? {
-                if step.has_room_in(&edited) && survey.obstacle_to(&edited, &step).is_none() {
+                if step.has_room_in(&edited)
+                    && !timers.is_too_soon_for(&edited, &step, now)
+                    && survey.obstacle_to(&edited, &step).is_none()
+                {
                     let mut begun = edited.clone();
                     match step.begin(&mut begun).and_then(|()| fitness.check(&edited, &begun)) {
                         Ok(()) => news.push(step.describe(&std::mem::replace(&mut edited, begun))),

@@ -166,11 +166,18 @@ impl World {
         let own = host.running.iter().map(|&(id, _)| id).filter(|&id| self.node(id).machine == name);
         let estates = map.iter().flat_map(|map| map.recut.iter().flat_map(|open| Estate::all(map, &open.recut)));
         let progress = Progress { copied_at: (!host.is_full).then_some(stamp.version), ..Progress::default() };
+        let is_retained = |&id: &NodeId| {
+            let (map, founding) = (map.as_ref().unwrap(), host.folders[&id].founding);
+            fate(&map.layout(), id, founding.map_or(History::Blank, History::Of), &self.standings(map))
+                == Fate::Retained
+        };
+        let (retained, others): (Vec<_>, Vec<_>) = self.leftovers(name).into_iter().partition(is_retained);
         Ok(Report {
             is_in_doubt: acceptor.accepted.is_some() && acceptor.version > stamp.version,
             stamp,
             ledger: ledger.clone(),
-            is_tidy: self.leftovers(name).is_empty(),
+            is_tidy: others.is_empty(),
+            retained: retained.iter().map(|id| id.to_string().into()).collect(),
             unsaved: host.is_unsaved.then(|| "cannot save the map".into()),
             nodes: own.filter_map(|id| Some((id, self.standing(id)?))).collect(),
             jobs: estates.map(|estate| (estate.job(), progress.clone())).collect(),
@@ -325,7 +332,7 @@ impl World {
                 match fate {
                     Fate::Superseded(_) => _ = host.staged.remove(&key),
                     Fate::Forsaken => host.kept.extend(host.staged.remove(&key)),
-                    Fate::Undecided => {}
+                    Fate::Undecided | Fate::Retained => {}
                 }
             }
         }
@@ -351,7 +358,7 @@ impl World {
             match fate {
                 Fate::Superseded(_) => _ = host.folders.remove(&id),
                 Fate::Forsaken => host.kept.extend(host.folders.remove(&id)),
-                Fate::Undecided => {}
+                Fate::Undecided | Fate::Retained => {}
             }
         }
     }
