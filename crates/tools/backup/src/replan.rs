@@ -56,7 +56,12 @@ pub fn on_machines(
     place(&mut fresh, &roles, &tiers, &counts, Some(&fronts), ports)?;
 
     let mut vacant = fresh.layout(&roles)?.tiers.concat();
-    nodes.iter_mut().for_each(|node| (node.machine, node.is_retired) = (fresh.machines[0].name.clone(), true));
+    for node in &mut nodes {
+        (node.machine, node.is_retired) = (fresh.machines[0].name.clone(), true);
+        // New nodes will count their ports from the lowest that any node has had.
+        (node.peer_port, node.admin_port) = (node.peer_port.max(ports.first), node.admin_port.max(ports.first));
+        node.http.iter_mut().for_each(|http| http.set_port(http.port().max(ports.http)));
+    }
     let take_place =
         |own: &mut Node, new: &Node| *own = Node { name: own.name.clone(), role: own.role.clone(), ..new.clone() };
     for replicas in shards {

@@ -295,3 +295,16 @@ fn a_backup_of_up_keeps_its_gateways_on_three_machines() {
         [backup.map.nodes, restored.nodes].map(|all| all.iter().filter(|it| it.is_gateway() && !it.is_retired).count());
     assert!(before > 1 && after == before, "{before} gateways became {after}");
 }
+
+#[test]
+fn the_retired_nodes_of_a_restored_cluster_have_no_port_below_its_first() {
+    let mut backup = backup_of("first");
+    backup.map.version += 1;
+    let machines = becalm_operate::place::parse_machines("10.0.0.1\n10.0.0.2\n10.0.0.3").unwrap();
+    let ports = becalm_operate::place::Ports { first: 50_000, http: 60_000 };
+    let restored = crate::replan::on_machines(&backup, "id", machines, &[("gateway".into(), 1)], ports).unwrap();
+    assert!(restored.nodes.iter().any(|node| node.is_retired && node.http.is_some()));
+    for node in restored.nodes {
+        assert!(node.peer_port >= ports.first && node.http.is_none_or(|it| it.port() >= ports.http), "{node:?}");
+    }
+}
