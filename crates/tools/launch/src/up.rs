@@ -174,6 +174,9 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     crate::in_flight::expect(source, earlier, dir)?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;
+    // The node may be an heir, which starts only once its sources have run again.
+    let base = placed.iter().filter(|node| !node.is_retired).find_map(nodes::base_url);
+    let base = base.expect("there is a gateway or a front");
     let start = || {
         cluster.settings = settings.store(program, dir)?;
         key_sets.copy()?;
@@ -185,7 +188,6 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
         let mut running = Running { group, launcher, cluster, settings, nodes: Vec::new(), stubs, stop, seen: 0 };
         running.start_nodes()?;
         let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
-        let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
         let is_restored = provenance == Some(Provenance::Restored);
         let is_up = (!is_new || running.found_shards(dir)?)
             && (!is_restored || running.recover_shards(dir)?)
@@ -450,7 +452,7 @@ impl Running {
 
     /// A cluster can start without a minority of a role, such as a node with a damaged disk.
     fn check_hope(&self) -> Result<()> {
-        let nodes: Vec<_> = self.cluster.nodes.iter().zip(&self.nodes).collect();
+        let nodes: Vec<_> = self.cluster.nodes.iter().zip(&self.nodes).filter(|it| !it.0.is_retired).collect();
         if let Some((node, _)) = nodes.iter().find(|(node, _)| node.http.is_some()).filter(|it| it.1.has_failed()) {
             bail!("the cluster cannot start: `{}` failed, and it is the node that clients are sent to", node.name);
         }
@@ -466,10 +468,10 @@ impl Running {
     }
 
     fn announce(&self, name: &str, base: &str, dir: &Path, tries: &[Request]) -> Result<()> {
-        let roles = self.cluster.nodes.chunk_by(|a, b| a.role == b.role);
+        let living = Vec::from_iter(self.cluster.living().map(|(node, _)| node));
+        let roles = living.chunk_by(|a, b| a.role == b.role);
         let kind = |node: &Node| if node.is_front() { " (fronts)" } else { "" };
-        let roles: Vec<_> =
-            roles.map(|nodes| format!("{} {}{}", nodes.len(), nodes[0].role, kind(&nodes[0]))).collect();
+        let roles: Vec<_> = roles.map(|nodes| format!("{} {}{}", nodes.len(), nodes[0].role, kind(nodes[0]))).collect();
         println!("\n{name} is up at {base}\n");
         println!("  nodes: {}; see {}", roles.join(", "), dir.join(LISTING_FILE).display());
         if let Some(https) = &self.cluster.https {

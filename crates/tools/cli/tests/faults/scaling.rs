@@ -105,6 +105,19 @@ fn a_change_outlasts_the_death_of_every_process_at_each_of_its_stages() {
 }
 
 #[test]
+fn a_folder_whose_only_fronts_were_killed_as_they_were_split_starts_again() {
+    let (provider, placement) = (provider(), ["--combine", "--fronts", "--nodes=gateway=0"]);
+    let mut shop = Shop::placed(&provider.url(), &placement);
+    let dir = &shop.folder.path().to_owned();
+    let _command = spawn(dir, "scale . --shards 2");
+    await_map(&dir.join("cluster.map"), |map| !map.recuts.is_empty());
+    shop.up.kill().and_then(|()| shop.up.wait()).unwrap();
+    shop.up = up(dir, "--listen=127.0.0.1:0");
+    assert!(succeeds(dir, "scale .").contains("Shards: 2 of"));
+    succeeds(dir, "status . --ready --wait 60");
+}
+
+#[test]
 fn a_change_that_waits_for_a_paused_replica_says_so_refuses_another_and_can_be_cancelled() {
     let provider = provider();
     let shop = Shop::placed(&provider.url(), &[]);
