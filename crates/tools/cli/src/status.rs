@@ -5,6 +5,7 @@ use crate::load::Loaded;
 use crate::rollout::Running;
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
+use becalm_cluster::Cluster;
 use becalm_operate::admin::{Admin, Answer};
 use becalm_operate::status::{Baseline, Report, await_roll_call};
 use std::collections::BTreeMap;
@@ -70,13 +71,30 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     crate::https::warn_of_clear_text(&cluster);
-    report_on(&args, cluster)
+    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    let mut cluster = Some(cluster);
+    while let Some(present) = cluster {
+        cluster = report_on(&args, present, deadline)?;
+    }
+    Ok(())
 }
 
-fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
+/// The cluster under a later map, if it has one. A change may have retired the nodes that a wait began with, even all of them.
+fn under_a_later_map(args: &Args, admin: &Admin, answers: &[Answer]) -> Option<Cluster> {
+    let version = |cluster: &Cluster| cluster.map.as_ref().map_or(cluster.version, |map| map.version);
+    let answering = admin.cluster.nodes.iter().zip(answers).filter(|it| it.1.is_ok()).map(|it| it.0);
+    let later = match crate::cluster::with_the_map_of(answering, admin, admin.cluster) {
+        Ok(later) if answers.iter().any(Result::is_ok) => later,
+        _ => args.cluster.load().ok(),
+    };
+    later.filter(|later| version(later) > version(admin.cluster))
+}
+
+/// Reports on the cluster, unless it turns out to have a later map. It then gives the cluster under that.
+fn report_on(args: &Args, cluster: Cluster, deadline: Instant) -> Result<Option<Cluster>> {
     let program = args.cluster.program(args.program.as_deref())?;
     let seconds = |count: u32| Duration::from_secs(count.into());
-    let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout))?, Instant::now() + seconds(args.wait));
+    let admin = Admin::new(&cluster, seconds(args.timeout))?;
     let passes = |report: &Report| if args.ready { report.ready } else { report.healthy };
     let report_of = |answers: &[Answer], baseline: Option<&Baseline>, was_roll_called| {
         let report = Report::new(&cluster, answers, baseline, program.as_ref());
@@ -96,13 +114,16 @@ fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
             break (asked, answers, was_roll_called);
         }
         sleep(BETWEEN_TRIES);
+        if let Some(later) = under_a_later_map(args, &admin, &answers) {
+            return Ok(Some(later));
+        }
     };
     // A cluster file alone lacks the machines that a change has added, so it cannot show that all is well.
     if cluster.map.is_none()
         && passes(&report_of(&answers, None, was_roll_called))
         && let Some(later) = crate::cluster::with_the_map_of(cluster.nodes.iter(), &admin, &cluster)?
     {
-        return report_on(args, later);
+        return Ok(Some(later));
     }
     let baseline = args.over.map(|over| {
         sleep(seconds(over).saturating_sub(asked.elapsed()));
@@ -140,5 +161,5 @@ fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
         let unless = if args.despite_versions { ", but for requests that need a missing version" } else { "" };
         println!("\nIt is safe to stop one replica of each shard{unless}.");
     }
-    Ok(())
+    Ok(None)
 }

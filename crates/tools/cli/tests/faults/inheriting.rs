@@ -194,6 +194,22 @@ fn a_gateway_that_is_paused_as_it_is_removed_is_stopped_when_it_wakes() {
     });
 }
 
+/// A paused process stands for one that a failed disk keeps from hearing of the map.
+#[test]
+fn a_node_that_never_hears_of_its_removal_is_killed_and_a_wait_for_the_cluster_follows_the_map() {
+    with_carts(|fleet| {
+        fleet.list(&[1, 2, 3, 4], &[]);
+        fleet.start(4, "");
+        fleet.succeeds("scale . --machines machines --shards 1 --gateways 4");
+        signal("STOP", std::fs::read_to_string(fleet.dir.path().join("m4/pids/gateway-4")).unwrap().trim());
+        let mut status = spawn(fleet.dir.path(), "status . --ready --wait 120 --timeout 1");
+        fleet.list(&[1, 2, 3], &[]);
+        fleet.succeeds("scale . --machines machines");
+        await_that(|| fleet.log(4).contains("`gateway-4` has ended"));
+        assert!(status.0.wait().unwrap().success());
+    });
+}
+
 /// Starts three machines with one shard, and adds a line to each of some carts.
 pub fn with_carts(test: impl FnOnce(&Fleet)) {
     let (_share, provider) = (share_the_machine(), provider());
