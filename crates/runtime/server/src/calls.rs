@@ -1,6 +1,7 @@
 //! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own. The node decides how
 //! many there may be.
 
+mod authority;
 mod budget;
 pub mod certificates;
 mod client;
@@ -70,8 +71,9 @@ impl Calls {
     }
 
     /// Gives the time by the shard's clocks, at which services' certificates are checked if this machine's clock is wrong.
-    pub fn set_shard_time(&self, time: Time) {
-        self.settings.verifier.set_shard_time(time);
+    /// No certificate is accepted that had expired by the `earliest` that the time can be.
+    pub fn set_shard_time(&self, time: Time, earliest: Time) {
+        self.settings.verifier.set_shard_time(time, earliest);
     }
 
     pub fn start(&mut self, id: CallId, key: String, call: Call, headers: Headers) -> io::Result<()> {

@@ -22,7 +22,8 @@ pub struct NoResponse {
     /// Whether this node stopped waiting for the service to take a connection, or any of the request. A refusal does not
     /// count. The request may still have arrived, so this decides only the order of calls.
     pub is_unsent: bool,
-    /// Whether it is certain that no byte of the request was written, so that this attempt puts the call in no doubt.
+    /// Whether no byte of the request was written, or the service has promised to ignore it. Such an attempt puts the call in
+    /// no doubt.
     pub has_not_left: bool,
     /// As in a [`CallResponse`], if the head of one was read.
     pub retry_after: u32,

@@ -353,6 +353,11 @@ impl Node {
         self.env.clocks.shard_time(self.env.now)
     }
 
+    /// A time that has surely come, unless two of the shard's clocks are wrong.
+    pub fn earliest_time(&self) -> Time {
+        self.env.clocks.earliest_time(self.env.now)
+    }
+
     /// Whether the host should read more long responses to calls. If it reads on regardless, some may be dropped.
     pub fn has_room_for_long_responses(&self) -> bool {
         let waiting = self.storage_node.as_ref().map_or(0, |node| node.bytes_of_long_responses());

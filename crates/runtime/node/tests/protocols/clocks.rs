@@ -464,6 +464,21 @@ fn the_later_of_two_clocks_counts_if_it_leaps_while_a_replica_is_away() {
 }
 
 #[test]
+fn only_the_median_of_three_clocks_shows_that_one_is_behind() {
+    let lead_of = |cluster: &Cluster, node| cluster.nodes[&node].earliest_time().0.saturating_sub(cluster.now);
+    let mut cluster = Cluster::new();
+    cluster.fast.extend([(FLOWS[1], HOURS), (FLOWS[2], HOURS)]);
+    cluster.wait(5 * SECOND);
+    assert!(lead_of(&cluster, FLOWS[0]).abs_diff(HOURS) < SECOND);
+    cluster.kill(FLOWS[2]);
+    cluster.wait(5 * SECOND);
+    assert!(lead_of(&cluster, FLOWS[0]).abs_diff(HOURS) < 2 * SECOND, "it stays outvoted");
+    cluster.fast.insert(FLOWS[0], 3 * HOURS);
+    cluster.wait(5 * SECOND);
+    assert!(lead_of(&cluster, FLOWS[1]).abs_diff(HOURS) < SECOND, "one peer outvotes nobody");
+}
+
+#[test]
 fn a_leaders_fast_clock_fails_no_certificate_while_a_replica_is_away() {
     let mut cluster = Cluster::new();
     let leader = cluster.leader(FLOWS);

@@ -1,7 +1,8 @@
 //! Checks a service's certificate so that one wrong clock in a shard cannot stop its calls.
 //!
 //! A certificate that this machine's clock rejects is checked again at the time that the shard's clocks agree on. That
-//! time alone would not do, since a node's time follows its clock only forwards, and so outlasts a leap that was undone.
+//! time alone would not do, since of two clocks either may be wrong. One that this machine's clock accepts is checked again
+//! only if the median of three has shown that clock to be behind.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -14,6 +15,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 
+use super::authority::is_authority;
 use becalm_net::net;
 
 /// The TLS with which a node makes its calls. Also says which of this machine's certificates could not be read.
@@ -28,11 +30,16 @@ pub struct Verifier {
     trust: OnceLock<Trust>,
     /// The shard's time when the last call began, or 0.
     shard_time: AtomicU64,
+    /// The time that had surely come by then, or 0.
+    earliest_time: AtomicU64,
 }
 
 #[derive(Debug)]
 struct Trust {
     usual: Arc<WebPkiServerVerifier>,
+    /// Judges the certificates that are themselves among `own`. The library lets any root sign for any host, whatever it
+    /// says of itself, so only this one has the roots that are no authorities.
+    of_own: Arc<WebPkiServerVerifier>,
     /// This machine's authorities, or instead the certificates in `SSL_CERT_FILE` and `SSL_CERT_DIR`.
     own: Vec<CertificateDer<'static>>,
 }
@@ -46,9 +53,14 @@ impl Trust {
     }
 
     fn new(mut roots: RootCertStore, own: Vec<CertificateDer<'static>>) -> Trust {
-        roots.add_parsable_certificates(own.iter().cloned());
-        let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography());
-        Trust { usual: usual.build().expect("there are roots"), own }
+        let verifier = |roots: RootCertStore| {
+            WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography()).build().expect("there are roots")
+        };
+        let (authorities, others): (Vec<_>, Vec<_>) = own.iter().cloned().partition(|it| is_authority(it));
+        roots.add_parsable_certificates(authorities);
+        let usual = verifier(roots.clone());
+        roots.add_parsable_certificates(others);
+        Trust { usual, of_own: verifier(roots), own }
     }
 
     /// Accepts a certificate that the library has refused, if that very one is trusted, and is for this name. It then needs no
@@ -110,8 +122,9 @@ impl Verifier {
         &self.trust().usual
     }
 
-    pub fn set_shard_time(&self, time: Time) {
+    pub fn set_shard_time(&self, time: Time, earliest: Time) {
         self.shard_time.store(time.0, Ordering::Relaxed);
+        self.earliest_time.store(earliest.0, Ordering::Relaxed);
     }
 
     pub fn client_config(self: &Arc<Self>) -> ClientConfig {
@@ -133,12 +146,15 @@ impl ServerCertVerifier for Verifier {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        let trust = self.trust();
+        let verifier = if trust.own.iter().any(|own| own == certificate) { &trust.of_own } else { &trust.usual };
         let verify_at = |time| {
-            let usual = self.usual().verify_server_cert(certificate, intermediates, name, ocsp_response, time);
-            usual.or_else(|error| self.trust().excuse(error, certificate, name))
+            let usual = verifier.verify_server_cert(certificate, intermediates, name, ocsp_response, time);
+            usual.or_else(|error| trust.excuse(error, certificate, name))
         };
         let shard_time = Duration::from_micros(self.shard_time.load(Ordering::Relaxed));
-        verify_at(now).or_else(|error| {
+        let earliest = UnixTime::since_unix_epoch(Duration::from_micros(self.earliest_time.load(Ordering::Relaxed)));
+        verify_at(now.max(earliest)).or_else(|error| {
             if shard_time.is_zero() { Err(error) } else { verify_at(UnixTime::since_unix_epoch(shard_time)) }
         })
     }
@@ -182,8 +198,12 @@ mod tests {
     use becalm_disk::mailbox::{Mailbox, Report};
 
     /// Whether a call is answered by a service with a certificate for this name and these years, in this year by the
-    /// shard's clocks.
+    /// shard's clocks, of which there are too few to outvote this machine's.
     fn is_answered(name: &str, years: Range<i32>, shard_year: i32) -> bool {
+        is_answered_after(name, years, shard_year, 1970)
+    }
+
+    fn is_answered_after(name: &str, years: Range<i32>, shard_year: i32, earliest_year: i32) -> bool {
         let (mut params, key) = (CertificateParams::new([name.into()]).unwrap(), KeyPair::generate().unwrap());
         [params.not_before, params.not_after] = [years.start, years.end].map(|year| date_time_ymd(year, 1, 1));
         let (certificate, mut roots) = (params.self_signed(&key).unwrap().der().clone(), RootCertStore::empty());
@@ -194,7 +214,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (mailbox, reports) = Mailbox::new(mio::Poll::new().unwrap().registry()).unwrap();
         let mut calls = Calls::with_verifier([127, 0, 0, 1].into(), 1, mailbox, Verifier::new(roots));
-        calls.set_shard_time(Time(date_time_ymd(shard_year, 6, 1).unix_timestamp() as u64 * SECOND));
+        let time_in = |year| Time(date_time_ymd(year, 6, 1).unix_timestamp() as u64 * SECOND);
+        calls.set_shard_time(time_in(shard_year), time_in(earliest_year));
         calls.start(1, "key".into(), call_to(format!("https://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let mut service = StreamOwned::new(ServerConnection::new(config.into()).unwrap(), listener.accept().unwrap().0);
         if service.read_exact(&mut [0; 4]).is_ok() {
@@ -229,6 +250,41 @@ mod tests {
         };
         assert_eq!(own.each_ref().map(accepts), [[true, false, false], [false, true, false], [false; 3]]);
         assert_eq!(accepts(&certificate(&["listed"], 3000)), [false; 3], "it is not the trusted one");
+    }
+
+    #[test]
+    fn a_trusted_certificate_signs_for_other_hosts_only_if_it_is_an_authority() {
+        use rcgen::{BasicConstraints, IsCa, Issuer, KeyUsagePurpose as Usage};
+        let authority = IsCa::Ca(BasicConstraints::Unconstrained);
+        for (is_ca, key_usages, may_sign) in [
+            (IsCa::ExplicitNoCa, vec![], false),
+            (IsCa::ExplicitNoCa, vec![Usage::KeyCertSign], false),
+            (IsCa::NoCa, vec![], false),
+            (IsCa::NoCa, vec![Usage::DigitalSignature], false),
+            (authority, vec![Usage::DigitalSignature], false),
+            (authority, vec![Usage::KeyCertSign, Usage::CrlSign], true),
+            (IsCa::Ca(BasicConstraints::Constrained(0)), vec![], true),
+        ] {
+            let named = |name: &str| CertificateParams::new([name.into()]).unwrap();
+            let (mut params, key) = (named("mail"), KeyPair::generate().unwrap());
+            (params.is_ca, params.key_usages) = (is_ca, key_usages);
+            let own = params.self_signed(&key).unwrap().der().clone();
+            let signed = named("bank").signed_by(&KeyPair::generate().unwrap(), &Issuer::new(params, key)).unwrap();
+            let trust = Trust::new(RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }, vec![own.clone()]);
+            let verifier = Verifier { trust: trust.into(), ..Verifier::default() };
+            let accepts = |certificate, chain, name: &str| {
+                verifier.verify_server_cert(certificate, chain, &name.try_into().unwrap(), &[], UnixTime::now()).is_ok()
+            };
+            assert!(accepts(&own, &[], "mail") && !accepts(&own, &[], "bank"));
+            let chains = [&[][..], std::slice::from_ref(&own)];
+            assert_eq!(chains.map(|chain| accepts(signed.der(), chain, "bank")), [may_sign; 2], "{is_ca:?}");
+        }
+    }
+
+    #[test]
+    fn no_call_is_made_with_a_certificate_that_only_an_outvoted_clock_accepts() {
+        assert!(!is_answered_after("127.0.0.1", 2000..3000, 3500, 3500));
+        assert!(is_answered_after("127.0.0.1", 2000..3000, 2500, 2500));
     }
 
     #[test]

@@ -74,6 +74,8 @@ struct Attempt {
     deadline: Instant,
     pool: usize,
     unsent: Option<(Request, Uri)>,
+    /// Whether the service may act on the request.
+    may_have_left: bool,
     /// When the service must have acknowledged some of the request, and the request's length. It is checked only once.
     awaits_receipt: Option<(Instant, usize)>,
     /// The connection that is being made for it. It takes another, if that is free sooner.
@@ -214,6 +216,7 @@ impl Client {
             pool: self.pool_for(Origin::of(&uri)?)?,
             reader: Reader::new(request.wanted),
             unsent: Some((request, uri)),
+            may_have_left: false,
             awaits_receipt: None,
             dialed: None,
             carrier: None,
@@ -240,11 +243,13 @@ impl Client {
             link.send(id, &self.write_buffer, request.call.bearer.is_some(), &self.woken).map(|exchange| {
                 // A stream wakes its call only once it has been read.
                 self.woken.lock().push(id);
+                attempt.may_have_left = true;
                 (attempt.exchange, attempt.shared) = (Some(exchange), Some((index, self.now)));
                 link.must_write_by = link.must_write_by.into_iter().chain([attempt.deadline]).min();
                 self.unflushed.insert(index);
             })
         } else {
+            attempt.may_have_left = true;
             attempt.awaits_receipt = Some((self.now + CONNECT_LIMIT, self.write_buffer.len()));
             let sent = connection.stream.send(&self.write_buffer);
             self.sweep_by(self.now + CONNECT_LIMIT);
@@ -316,7 +321,7 @@ impl Client {
     }
 
     fn end(&mut self, id: CallId, failure: Failure, is_unsent: bool) {
-        let has_not_left = self.attempts.get(&id).is_some_and(|attempt| attempt.unsent.is_some());
+        let has_not_left = self.attempts.get(&id).is_some_and(|attempt| !attempt.may_have_left);
         if let Some(reader) = self.remove(id) {
             self.report(id, Err(NoResponse { is_unsent, has_not_left, ..no_response(failure, reader.retry_after()) }));
         }
@@ -348,7 +353,7 @@ impl Client {
         attempt.dialed.filter(|_| attempt.unsent.is_some()).into_iter().for_each(|index| self.demote_address(index));
         attempt.dialed.into_iter().chain(attempt.carrier).for_each(|index| _ = self.close(index));
         if let Some((index, sent_at)) = attempt.shared {
-            self.leave(id, index, sent_at, attempt.reader.is_whole());
+            self.leave(id, index, sent_at, attempt.reader.is_whole() || !attempt.may_have_left);
         }
         Some(attempt.reader)
     }

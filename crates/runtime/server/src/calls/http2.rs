@@ -22,6 +22,8 @@ use super::stream::Stream;
 
 /// The most calls on one connection, all of which its loss would put in doubt.
 const MOST_CALLS: usize = 256;
+/// A connection is retired after this many calls. nginx ends one after 1,000, and ignores those that are then on their way.
+const CALLS_IN_ALL: usize = 750;
 /// The most that a connection holds of responses that have yet to be read.
 const WINDOW: u32 = 1 << 20;
 
@@ -31,6 +33,7 @@ pub struct Link {
     sender: SendRequest<Bytes>,
     pipe: Pipe,
     pub calls: BTreeSet<CallId>,
+    calls_so_far: usize,
     /// Set once it takes no more calls.
     pub is_retired: bool,
     /// When the service last sent anything. It begins with its settings.
@@ -82,8 +85,8 @@ impl Link {
         };
         let ((sender, connection), heard_at) = (made?, (!early.is_empty()).then_some(now));
         pipe.lock().input = early.into();
-        let calls = BTreeSet::new();
-        Ok(Link { connection, sender, pipe, calls, is_retired: false, heard_at, used_at: now, must_write_by: None })
+        let (calls, calls_so_far, is_retired) = (BTreeSet::new(), 0, false);
+        Ok(Link { connection, sender, pipe, calls, calls_so_far, is_retired, heard_at, used_at: now, must_write_by: None })
     }
 
     pub fn most_calls(&self) -> usize {
@@ -100,14 +103,18 @@ impl Link {
     }
 
     /// Begins the request that `bytes` spell out in HTTP/1.1. If it `has_a_secret`, that is its last header.
+    /// If this fails, none of the request has been queued.
     pub fn send(&mut self, id: CallId, bytes: &[u8], has_a_secret: bool, woken: &Woken) -> Result<Exchange, Failure> {
         let (request, body) = translate(bytes, has_a_secret).map_err(|_| h2::Error::from(Reason::HTTP_1_1_REQUIRED))?;
         // Streams that have been dropped count until the next write. One sender would refuse to queue two streams behind them.
         let (response, mut upload) = self.sender.clone().send_request(request, body.is_empty())?;
         if !body.is_empty() {
-            upload.send_data(Bytes::copy_from_slice(body), true)?;
+            // A stream that takes no body has failed, and its response says how.
+            _ = upload.send_data(Bytes::copy_from_slice(body), true);
         }
         self.calls.insert(id);
+        self.calls_so_far += 1;
+        self.is_retired |= self.calls_so_far >= CALLS_IN_ALL;
         Ok(Exchange { response: Response::Head(response), waker: Arc::new(Alarm(woken.clone(), id)).into() })
     }
 
@@ -129,11 +136,15 @@ impl Link {
         let context = &mut Context::from_waker(Waker::noop());
         let ending = Pin::new(&mut self.connection).poll(context);
         self.is_retired |= matches!(self.sender.poll_ready(context), Poll::Ready(Err(_)));
-        let writing = stream.send(&std::mem::take(&mut self.pipe.lock().output));
+        // What the service sent before it went is still to be read, and may have responses or a `GOAWAY`.
+        if stream.send(&std::mem::take(&mut self.pipe.lock().output)).is_err() {
+            self.is_retired = true;
+            stream.socket.assume_readable();
+        }
         if let Poll::Ready(ending) = ending {
             ending?;
         } else if !reading? {
-            return Ok(writing?);
+            return Ok(());
         }
         Err("the service closed the connection".into())
     }
@@ -145,6 +156,14 @@ impl Link {
 }
 
 impl Exchange {
+    /// Whether this failure of the stream is the service's promise never to act on it: an orderly `GOAWAY` whose last stream
+    /// is an earlier one (RFC 9113, section 8.7). The library gives that error to no other stream. `REFUSED_STREAM` should
+    /// mean the same, but HAProxy sends it for requests that have run.
+    pub fn was_ignored(&self, failure: &Failure) -> bool {
+        let is_orderly = |it: &h2::Error| it.is_go_away() && it.is_remote() && it.reason() == Some(Reason::NO_ERROR);
+        matches!(self.response, Response::Head(_)) && failure.downcast_ref().is_some_and(is_orderly)
+    }
+
     /// Gives the reader the next part of the response, and returns whether one had come.
     pub fn read(&mut self, reader: &mut Reader) -> Result<bool, Failure> {
         let (context, mut bytes) = (&mut Context::from_waker(&self.waker), Vec::with_capacity(256));

@@ -1,7 +1,7 @@
 //! Connections that carry many calls at once, because their service chose HTTP/2 in its handshake of TLS.
 //!
-//! A call that has been given to one counts as sent. Whatever the service then says, a `GOAWAY` or a `REFUSED_STREAM`
-//! included, the call is reported as having no response, and is not repeated here.
+//! A call that has been given to one counts as sent, unless an orderly `GOAWAY` says that its stream is ignored. Either way
+//! a call whose stream fails is reported as having no response, and is not repeated here.
 
 use becalm_node::CallId;
 
@@ -84,22 +84,25 @@ impl Client {
     }
 
     pub(super) fn fail_on_connection(&mut self, id: CallId, failure: Failure) {
-        self.pools[self.attempts[&id].pool].refuses_http2 |= is_a_misunderstanding(&failure);
+        let attempt = self.attempts.get_mut(&id).expect("it is in flight");
+        self.pools[attempt.pool].refuses_http2 |= is_a_misunderstanding(&failure);
+        attempt.may_have_left &= !attempt.exchange.as_ref().is_some_and(|it| it.was_ignored(&failure));
         self.fail(id, failure);
     }
 
-    /// Takes a call that has ended off its connection, on which it was `sent_at`.
-    pub(super) fn leave(&mut self, id: CallId, index: usize, sent_at: std::time::Instant, is_answered: bool) {
+    /// Takes a call that has ended off its connection, on which it was `sent_at`. It `is_over` if the service has
+    /// answered it or will ignore it.
+    pub(super) fn leave(&mut self, id: CallId, index: usize, sent_at: std::time::Instant, is_over: bool) {
         let is_blocked = self.connections[index].stream.socket.held() > 0;
         let (now, link) = (self.now, self.link(index));
         // The rest of its request may be among the bytes or the streams that wait, and must not be sent once the call has ended.
-        if !is_answered && (is_blocked || link.is_over_its_limit()) {
+        if !is_over && (is_blocked || link.is_over_its_limit()) {
             link.must_write_by = Some(now);
         }
         link.calls.remove(&id);
         link.used_at = now;
         // A service may hang on one connection, and answer on a new one.
-        link.is_retired |= !is_answered && link.heard_at.is_none_or(|heard_at| heard_at <= sent_at);
+        link.is_retired |= !is_over && link.heard_at.is_none_or(|heard_at| heard_at <= sent_at);
         self.unflushed.insert(index);
         let pool = &mut self.pools[self.connections[index].pool];
         pool.has_news |= !pool.waiting.is_empty();

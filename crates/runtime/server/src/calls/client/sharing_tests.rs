@@ -211,7 +211,7 @@ fn a_call_whose_stream_is_reset_is_in_doubt_and_is_not_sent_again() {
 }
 
 #[test]
-fn after_a_goaway_earlier_calls_are_answered_later_ones_are_in_doubt_and_new_ones_go_elsewhere() {
+fn after_a_goaway_earlier_calls_are_answered_later_ones_have_not_left_and_new_ones_go_elsewhere() {
     let mut rig = Rig::new();
     let mut service = rig.connect(9);
     let [(kept, _), _] = [1, 2].map(|id| {
@@ -219,12 +219,61 @@ fn after_a_goaway_earlier_calls_are_answered_later_ones_are_in_doubt_and_new_one
         service.request()
     });
     service.frame(GOAWAY, 0, 0, &[kept.to_be_bytes(), [0; 4]].concat());
-    rig.assert_in_doubt(2);
+    assert!(matches!(rig.report(), (2, Err(NoResponse { has_not_left: true, .. }))));
     rig.start(3);
     let mut next = rig.accept(9);
     assert_eq!(next.request().1, 3);
     service.answer(kept, b"[1]");
     assert_eq!(rig.report(), (1, Ok(CallResponse::without_headers(200, "[1]"))));
+}
+
+#[test]
+fn a_goaway_clears_only_later_streams_with_no_response_and_only_if_it_has_no_error() {
+    for (code, has_not_left) in [(0, true), (2, false)] {
+        let mut rig = Rig::new();
+        let mut service = rig.connect(9);
+        let [(kept, _), (begun, _), _] = [1, 2, 3].map(|id| {
+            rig.start(id);
+            service.request()
+        });
+        service.frame(HEADERS, END_HEADERS, begun, OK);
+        service.frame(GOAWAY, 0, 0, &[kept.to_be_bytes(), [0, 0, 0, code]].concat());
+        service.0.sock.shutdown(std::net::Shutdown::Write).unwrap();
+        let told = BTreeMap::from_iter((0..3).map(|_| rig.report()));
+        assert_eq!(Vec::from_iter(told.into_values().map(|it| it.unwrap_err().has_not_left)), [false, false, has_not_left]);
+    }
+}
+
+#[test]
+fn a_goaway_is_read_although_the_connection_is_reset_before_the_next_call_is_written() {
+    let mut rig = Rig::new();
+    let client = rig.calls.open_client().unwrap();
+    let (mut client, mut service) = rig.run_while(client, |rig| rig.connect(9));
+    service.frame(GOAWAY, 0, 0, &[0, 0, 0, 1, 0, 0, 0, 0]);
+    socket2::SockRef::from(&service.0.sock).set_linger(Some(Duration::ZERO)).unwrap();
+    drop(service);
+    while client.connections[client.pools[0].shared[0]].stream.socket.stream.peer_addr().is_ok() {
+        std::thread::yield_now();
+    }
+    rig.start(1);
+    assert!(client.begin_next());
+    client.share_out();
+    client.flush_shared();
+    rig.run_while(client, |rig| assert!(matches!(rig.report(), (1, Err(NoResponse { has_not_left: true, .. })))));
+}
+
+#[test]
+fn a_connection_is_retired_well_before_its_thousandth_call() {
+    let mut rig = Rig::new();
+    let mut service = rig.connect(9);
+    for id in 1..750 {
+        rig.start(id);
+        let (stream, _) = service.request();
+        service.answer(stream, b"{}");
+        assert!(rig.report().1.is_ok());
+    }
+    assert!(service.next_if_open(HEADERS).is_err_and(|it| it.kind() == std::io::ErrorKind::ConnectionReset));
+    rig.connect(9);
 }
 
 #[test]
