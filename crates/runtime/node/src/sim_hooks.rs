@@ -45,6 +45,8 @@ bugs! {
     JointReadIgnoresRollback,
     NewKeyOnRetry,
     InheritedCallIsNotInDoubt,
+    SentCallStaysUnsent,
+    SuspensionPutsCallInDoubt,
     RetryByOwnClock,
     CallStartNotedLate,
     LowestAgeBelieved,

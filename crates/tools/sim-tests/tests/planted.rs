@@ -84,6 +84,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::NewcomerInheritsRpc => continue,
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.
             Bug::NumbersRunIntoTheNextTerm | Bug::InheritedMergeIsForced => continue,
+            Bug::SentCallStaysUnsent | Bug::SuspensionPutsCallInDoubt => continue,
             // This has a test of its own, which names the promise that it breaks.
             Bug::TrustSurvivor => continue,
             // Quillmart's workflows merge nothing. The runtime's own tests plant these.
@@ -120,6 +121,21 @@ fn every_bug_planted_in_the_runtime_is_caught() {
         let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?}: seed {seed}, {}", violation.promise);
         assert_eq!(run(under_test, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
+    }
+}
+
+#[test]
+fn a_mistake_about_unsent_calls_is_caught_in_either_direction() {
+    let quillmart = programs::quillmart();
+    for (bug, promise) in [
+        (Bug::SentCallStaysUnsent, "a call that may have left is in doubt"),
+        (Bug::SuspensionPutsCallInDoubt, "a call that has never left is in no doubt"),
+    ] {
+        let failure = first_failure(&quillmart, &Options { plant: Some(bug), ..Options::default() });
+        let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        println!("{bug:?}: seed {seed}");
+        assert_eq!(violation.promise, promise);
+        assert_eq!(run(&quillmart, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
 }
 

@@ -52,8 +52,6 @@ struct LastFailure {
     /// The number of the call's attempts, if none of them has been sent, and otherwise 0.
     unsent_attempts: u8,
     urgency: Urgency,
-    /// Whether it is certain that no attempt has left any node, and none has been begun since.
-    has_never_left: bool,
 }
 
 impl Failures {
@@ -77,18 +75,8 @@ impl Failures {
             format!("has not resolved a call to `{service}`, which got {failure}")
         });
         let unsent_attempts = if is_unsent { self.last.get(&id).map_or(0, |it| it.unsent_attempts) + 1 } else { 0 };
-        self.last.insert(id, LastFailure { at: now, failure, unsent_attempts, urgency, has_never_left: false });
+        self.last.insert(id, LastFailure { at: now, failure, unsent_attempts, urgency });
         line
-    }
-
-    /// Notes that the attempt which has just failed was not in doubt, and has not left this node.
-    pub fn clear_doubt(&mut self, id: CallId) {
-        self.last.entry(id).and_modify(|last| last.has_never_left = true);
-    }
-
-    /// Whether the attempt that now begins is the first that can reach the service.
-    pub fn take_has_never_left(&mut self, id: CallId) -> bool {
-        self.last.get_mut(&id).is_some_and(|last| std::mem::take(&mut last.has_never_left))
     }
 
     pub fn is_unsent(&self, id: CallId) -> bool {

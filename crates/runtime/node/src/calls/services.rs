@@ -270,8 +270,6 @@ impl Services {
 
     /// Returns the headers to look for in the attempt's response.
     pub fn mark_sent(&mut self, now: Time, id: CallId, is_in_doubt: bool) -> &'static [&'static str] {
-        let has_never_left = self.failures.take_has_never_left(id);
-        let is_in_doubt = is_in_doubt && !has_never_left;
         let place = self.attempts.get_mut(&id).expect("only an attempt that has a place is sent");
         (place.sent_at, place.ticket.is_in_doubt) = (Some(now), is_in_doubt);
         if place.ticket.urgency == Urgency::First {
@@ -295,6 +293,12 @@ impl Services {
 
     pub fn has_one_in_flight_for(&self, workflow: WorkflowId) -> bool {
         self.attempts.values().any(|place| place.ticket.workflow == workflow && place.sent_at.is_some())
+    }
+
+    /// When the oldest of a group's attempts in flight was sent, of those that follow no other which may have left.
+    pub fn first_sent_in_no_doubt(&self, partitions: &Range<Partition>) -> Option<Time> {
+        let is_wanted = |it: &&Place| !it.ticket.is_in_doubt && partitions.contains(&it.ticket.workflow.partition);
+        self.attempts.values().filter(is_wanted).filter_map(|place| place.sent_at).min()
     }
 
     /// Takes back an attempt's place, unless the attempt is in flight.

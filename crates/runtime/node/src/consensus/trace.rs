@@ -31,6 +31,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 JournalEntry::Deadline(step, _) => env.trace(|| Trace::DeadlineSet { run, step }),
                 JournalEntry::Began(..)
                 | JournalEntry::TimerRestarted(_)
+                | JournalEntry::Postponed(..)
                 | JournalEntry::Halted
                 | JournalEntry::FoundDoubt
                 | JournalEntry::Checked(_)

@@ -64,6 +64,10 @@ impl Responses {
         Some(response)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn has_one_for(&self, id: WorkflowId) -> bool {
         self.waiting.contains_key(&id)
     }

@@ -19,7 +19,7 @@ use crate::consensus::{Change, Name, Resident};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
 use crate::stored::DeadlineLeads;
-use crate::stored::suspended::DirectoryEntry;
+use crate::stored::suspended::{CallNote, DirectoryEntry};
 pub use crate::stored::suspended::{Notes, Reminder};
 use crate::{Bytes, Micros, Partition, SECOND, TableId, Term, WaitsFor, WorkflowId, WorkflowNumber, WorkflowSummary};
 
@@ -121,6 +121,14 @@ impl SuspendedSet {
         let mut entry = self.locate(cx, id).expect("a suspended workflow is in the directory");
         entry.notes.owes = false;
         self.set_entry(cx, id, Some(entry));
+    }
+
+    /// Replaces what is noted of a workflow's call, if the workflow is suspended, and the call does not wait for an operator.
+    pub fn note_call(&mut self, cx: &mut Context, id: WorkflowId, note: CallNote) {
+        if let Some(mut entry) = self.locate(cx, id).filter(|it| it.notes.call != CallNote::WasReleased) {
+            entry.notes.call = note;
+            self.set_entry(cx, id, Some(entry));
+        }
     }
 
     fn resize(&mut self, cx: &mut Context, change: i64, work: usize) {
@@ -339,7 +347,8 @@ pub fn scan_partition(cx: &Context, partition: Partition, from: u64, bytes: usiz
 
 pub fn ends_at_a_call(journal: &[u8]) -> bool {
     let last = decode_all(journal).filter(|entry| !matches!(entry, JournalEntry::Halted)).last();
-    matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
+    use JournalEntry::{Began, Postponed, TimerRestarted};
+    matches!(last, Some(Began(_, Intent::Call { .. }) | TimerRestarted(_) | Postponed(..)))
 }
 
 /// The deadline of the wait at which a journal ends, if it has one.

@@ -72,6 +72,8 @@ fates! {
     // Without these, a decision is not confirmed, and a quiet time begins again.
     Decided DECIDED => Dropped,
     QuietTime QUIET_TIME => Dropped,
+    // A source's leaders may have sent calls since, so an heir doubts them all.
+    Handover HANDOVER => Dropped,
     Suspended SUSPENDED => Directory,
     SuspendedFolds SUSPENDED_FOLDS => FoldCounts,
     StoredHold STORED_HOLD => StoredHold,

@@ -20,6 +20,7 @@ impl Reordering {
         for mut entry in decode_all(journal) {
             if let JournalEntry::Began(_, Intent::Call { since })
             | JournalEntry::TimerRestarted(since)
+            | JournalEntry::Postponed(since, _)
             | JournalEntry::Checked(since) = &mut entry
             {
                 covered("a call's start reordered by a merge");

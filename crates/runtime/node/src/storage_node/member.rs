@@ -100,14 +100,29 @@ impl Member {
             }
             self.end_work_as_leader(parts.env, parts.caller);
         }
+        let NodeParts { env, disk, caller } = parts;
+        self.hand_over_if_due(NodeParts { env, disk, caller }, lifecycle);
         if let (None, Some(term)) = (&self.leader, leading_term(&self.group)) {
-            parts.env.notice(format!("leads group {index} in term {term}"));
-            let NodeParts { env, disk, caller } = parts;
+            env.notice(format!("leads group {index} in term {term}"));
             self.leader = contain(|| Leader::begin(NodeParts { env, disk, caller }, term, program, &self.group));
             if self.leader.is_none() {
                 self.depose_after_panic(env, caller, term);
             }
         }
+    }
+
+    fn hand_over_if_due(&mut self, NodeParts { env, disk, caller }: NodeParts, lifecycle: &Lifecycle) {
+        let due = self.group.take_due_handover(|| self.leader.as_ref()?.oldest_open_attempt(env));
+        self.leader.iter_mut().for_each(|leader| leader.hold_back_calls(self.group.is_waiting_for_calls()));
+        let Some(due) = due else { return };
+        if let Some(leader) = self.leader.take() {
+            let term = leader.term;
+            if contain(|| leader.end_term(NodeParts { env, disk, caller }, &mut self.group)).is_none() {
+                return self.depose_after_panic(env, caller, term);
+            }
+            self.end_work_as_leader(env, caller);
+        }
+        self.group.hand_over(env, lifecycle, due);
     }
 
     /// Runs `act` on the leader state, if there is any. A panic deposes this leader.

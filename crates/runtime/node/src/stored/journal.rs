@@ -51,6 +51,8 @@ pub enum JournalEntry {
     ReadsOldTags,
     /// A forced recovery has committed the pending early answer, in whose place another leader may have told another.
     EarlyAnswerLost,
+    /// No attempt at the pending call has left, so its age counts from these readings. It had waited this long since its last start.
+    Postponed(ClockReadings, Micros),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.

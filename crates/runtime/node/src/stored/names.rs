@@ -85,6 +85,8 @@ pub enum Name<'a> {
     Decided(#[serde(skip)] Partition, u64),
     /// How much of the quiet time has passed for every halted call, since the forced recovery of this term. It is in the first too.
     QuietTime(#[serde(skip)] Partition, crate::Term),
+    /// The group's last [`Handover`](super::suspended::Handover), in its first partition.
+    Handover(#[serde(skip)] Partition),
 }
 
 /// How far an operator has got with a held shard.
@@ -165,6 +167,7 @@ impl Name<'_> {
     pub const CHECKLIST: u8 = 24;
     pub const DECIDED: u8 = 25;
     pub const QUIET_TIME: u8 = 26;
+    pub const HANDOVER: u8 = 27;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -191,6 +194,7 @@ impl Name<'_> {
             | Name::Checklist(partition, _)
             | Name::Decided(partition, _)
             | Name::QuietTime(partition, _)
+            | Name::Handover(partition)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{encode, put, try_decode};
-use crate::{Micros, Partition, WorkflowNumber};
+use crate::{Micros, Partition, StepId, Term, WorkflowId, WorkflowNumber};
 
 /// Says that it is time to look at a suspended workflow again. An entry of the calendar is this, then the workflow's
 /// partition, and then its `deadline` if it has one.
@@ -55,8 +55,35 @@ pub struct Notes {
     pub owes: bool,
     /// Whether it had found a hold lost in a forced recovery, and so waits for an operator.
     pub has_lost_a_hold: bool,
-    /// Whether its key was released in what a forced recovery forgot, so that its call waits for an operator.
-    pub was_released: bool,
+    pub call: CallNote,
+}
+
+/// What a suspended workflow knew of its pending call. Before format 27 this was a `bool`, which the first two variants encode.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum CallNote {
+    Nothing,
+    /// Its key was released in what a forced recovery forgot, so the call waits for an operator.
+    WasReleased,
+    /// This counts only for a leader whose [`Handover::unbroken_since`] is this term.
+    Unsent(Term, Unsent),
+}
+
+/// Says that no attempt at the call of this step can have reached its service.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Unsent {
+    pub step: StepId,
+    /// Whether an attempt has failed to leave, as for want of a connection.
+    pub was_tried: bool,
+}
+
+/// The last thing that a leader logs before it hands its group over. It counts only for the leader of the very next term.
+#[derive(Serialize, Deserialize)]
+pub struct Handover {
+    pub term: Term,
+    /// The first of the terms up to that one which have all ended like this.
+    pub unbroken_since: Term,
+    /// The unsent calls of the workflows that are not suspended.
+    pub unsent: Vec<(WorkflowId, Unsent)>,
 }
 
 /// A workflow's entry in the directory.

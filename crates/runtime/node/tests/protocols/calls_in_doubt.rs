@@ -17,7 +17,7 @@ pub fn with_a_first_attempt_open() -> Cluster {
 }
 
 /// Gives the next attempt this response, and says whether that has resolved the call.
-fn is_resolved_by(cluster: &mut Cluster, status: u16, body: &str, headers: &[&'static str]) -> bool {
+pub fn is_resolved_by(cluster: &mut Cluster, status: u16, body: &str, headers: &[&'static str]) -> bool {
     cluster.run_until(|cluster| !cluster.hanging.is_empty());
     let (leader, id) = cluster.hanging.pop_first().unwrap();
     let response = CallResponse { status, headers: headers.to_vec(), body: body.into(), retry_after: 0 };

@@ -87,6 +87,9 @@ fn follow(cx: Cx, event: &[u8]) -> Flow {
             let (op, done) = operation(letter, key, identity.parse().unwrap(), &holds);
             let answer_with_decision = matches!(letter, 'E' | 'D');
             cx.schedule(Schedule { fence_at_once: letter == 's', answer_with_decision, ..Schedule::default() });
+            if letter == 'q' {
+                cx.has_provisos(&crate::program::PROVISOS);
+            }
             cx.waits_at_most((letter == 'd').then_some(600));
             let mut outcome = cx.perform(step, op.clone()).await;
             while matches!(&outcome, Outcome::Facts(facts) if facts[0].is_empty()) {
@@ -117,7 +120,7 @@ fn operation(letter: char, key: &str, identity: u8, holds: &[StepId]) -> (Op, &'
         'i' => (increment(b"v", &mark, 1 << identity), "added"),
         'm' => (Op::Merge { table: 0, writes: vec![(beside("m"), Facts::one(&mark, b""))] }, "merged"),
         'w' | 'd' => (Op::Read { table: 0, keys: vec![beside("go")], may_give_up: false }, "went on"),
-        'c' => {
+        'c' | 'q' => {
             let call = Call {
                 service: "bank",
                 method: "POST",
@@ -127,7 +130,8 @@ fn operation(letter: char, key: &str, identity: u8, holds: &[StepId]) -> (Op, &'
                 content_type: "",
                 body: own,
             };
-            (Op::Call { call: Box::new(call), retry_seconds: 100_000, resolves: |status, _| status != 503 }, "called")
+            let retry_seconds = if letter == 'q' { 20 } else { 100_000 };
+            (Op::Call { call: Box::new(call), retry_seconds, resolves: |status, _| status != 503 }, "called")
         }
         'e' => (Op::EarlyAnswer(Reply { status: 200, body: b"early"[..].into() }), "answered"),
         'C' | 'E' => (settle(Verdict::Commit { payload: Bytes::default() }), "committed"),

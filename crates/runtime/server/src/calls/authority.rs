@@ -25,7 +25,9 @@ pub fn is_authority(certificate: &[u8]) -> bool {
                 rest.push(field);
             }
             let Some(extensions) = rest.iter().find(|it| it.tag() == Tag::context(3)) else {
-                return Ok(version.is_none() && matches!(&rest[..], [_, _, issuer, _, subject, ..] if issuer == subject));
+                return Ok(
+                    version.is_none() && matches!(&rest[..], [_, _, issuer, _, subject, ..] if issuer == subject)
+                );
             };
             let Claims { is_authority, signs_certificates } = claims(extensions.value())?;
             Ok(is_authority.or(signs_certificates) == Some(true) && signs_certificates != Some(false))
@@ -72,7 +74,9 @@ fn says_authority(constraints: BERReader) -> ASN1Result<bool> {
 
 #[test]
 fn every_authority_of_this_machine_is_recognised_and_no_part_of_one_is() {
-    for certificate in rustls_native_certs::load_certs_from_paths(None, Some("/usr/share/ca-certificates/mozilla".as_ref())).certs {
+    for certificate in
+        rustls_native_certs::load_certs_from_paths(None, Some("/usr/share/ca-certificates/mozilla".as_ref())).certs
+    {
         assert!(is_authority(&certificate) && !is_authority(&certificate[..certificate.len() - 1]));
     }
 }

@@ -54,7 +54,9 @@ impl Trust {
 
     fn new(mut roots: RootCertStore, own: Vec<CertificateDer<'static>>) -> Trust {
         let verifier = |roots: RootCertStore| {
-            WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography()).build().expect("there are roots")
+            WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography())
+                .build()
+                .expect("there are roots")
         };
         let (authorities, others): (Vec<_>, Vec<_>) = own.iter().cloned().partition(|it| is_authority(it));
         roots.add_parsable_certificates(authorities);

@@ -86,7 +86,17 @@ impl Link {
         let ((sender, connection), heard_at) = (made?, (!early.is_empty()).then_some(now));
         pipe.lock().input = early.into();
         let (calls, calls_so_far, is_retired) = (BTreeSet::new(), 0, false);
-        Ok(Link { connection, sender, pipe, calls, calls_so_far, is_retired, heard_at, used_at: now, must_write_by: None })
+        Ok(Link {
+            connection,
+            sender,
+            pipe,
+            calls,
+            calls_so_far,
+            is_retired,
+            heard_at,
+            used_at: now,
+            must_write_by: None,
+        })
     }
 
     pub fn most_calls(&self) -> usize {

@@ -57,6 +57,10 @@ impl Doubts {
         self.latest.extend(sources.iter().filter_map(|it| self.latest.get(it).copied()).max().map(|it| (heir, it)));
     }
 
+    pub fn has_seen_a_recovery(&self) -> bool {
+        self.old_terms.values().any(|term| term.0 > 0)
+    }
+
     pub fn note_founding(&mut self, shard: Shard) {
         let (command, latest) = (self.commands.remove(&shard), self.latest.get(&shard).map(|&number| (shard, number)));
         self.at_founding.extend(latest);

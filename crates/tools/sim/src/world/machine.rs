@@ -84,6 +84,8 @@ pub enum Local {
     DiskFailed,
     Disconnected(NodeId),
     Called(CallId, Option<becalm_node::CallResponse>),
+    /// The attempt has failed, and its host knows that it has not left.
+    NotSent(CallId),
 }
 
 impl Machine {
@@ -360,6 +362,10 @@ impl World<'_> {
             }
             Local::Disconnected(peer) => self.handle(id, Input::Disconnected { peer }),
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
+            Local::NotSent(call) => {
+                let failure = becalm_node::NoResponse { has_not_left: true, ..Default::default() };
+                self.handle(id, Input::Called { id: call, response: Err(failure) })
+            }
             Local::Called(call, response) => {
                 self.handle(id, Input::Called { id: call, response: response.ok_or_else(Default::default) })
             }
@@ -427,6 +433,7 @@ impl World<'_> {
                 self.violation = Some(Violation::new("a committed seal is made", format!("node {id} says: {notice}")))
             }
             Effect::Notice(notice) | Effect::Warning(notice) => {
+                self.unsent_calls.follow_notice(id, &notice);
                 let founded = self.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
                 founded.into_iter().for_each(|(shard, _)| self.doubts.note_founding(shard));
                 for shard in founded.map(|(shard, _)| self.ancestry(shard)).unwrap_or_default() {
@@ -440,6 +447,7 @@ impl World<'_> {
             Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
                 self.note_timekeepers(id, &trace);
+                self.unsent_calls.follow_trace(process, &trace);
                 self.note_builds(id, &trace);
                 self.follow_seals(&trace);
                 self.trigger_faults(id, &trace);

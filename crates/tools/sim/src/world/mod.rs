@@ -30,6 +30,7 @@ mod replacement;
 mod request_ids;
 mod rollback;
 mod service;
+mod unsent_calls;
 mod volumes;
 
 use std::cmp::Reverse;
@@ -79,6 +80,7 @@ pub struct World<'s> {
     began_optimised: BTreeMap<Run, bool>,
     seals: Seals,
     service: Service,
+    unsent_calls: unsent_calls::UnsentCalls,
     /// Whether the fault profile's rates apply.
     in_fault_phase: bool,
     guards: guards::Guards,
@@ -178,6 +180,7 @@ impl<'s> World<'s> {
             began_optimised: BTreeMap::new(),
             seals: Seals::default(),
             service: Service::default(),
+            unsent_calls: Default::default(),
             in_fault_phase: false,
             guards: Default::default(),
             fault_phase_ends: 0,

@@ -65,7 +65,7 @@ pub enum Step {
     Checkpointed,
     DiskFailed,
     Found(Term, becalm_node::FoundingKind),
-    Called(CallId, Option<becalm_node::CallResponse>),
+    Called(CallId, Result<becalm_node::CallResponse, becalm_node::NoResponse>),
     Resolve(u64, String, u16, Vec<u8>),
     HaltCall(u64, String),
     Cancel(u64),
@@ -176,7 +176,7 @@ impl Step {
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
             Input::Found { after_term, kind } => Step::Found(*after_term, *kind),
-            Input::Called { id, response } => Step::Called(*id, response.clone().ok()),
+            Input::Called { id, response } => Step::Called(*id, response.clone()),
             Input::Resolve { workflow, idempotency_key, status, body } => {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
             }
@@ -230,9 +230,7 @@ impl Step {
             Step::Checkpointed => node.handle(now, Input::Checkpointed),
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
             Step::Found(after_term, kind) => node.handle(now, Input::Found { after_term, kind }),
-            Step::Called(id, response) => {
-                node.handle(now, Input::Called { id, response: response.ok_or_else(Default::default) })
-            }
+            Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
             Step::Resolve(workflow, idempotency_key, status, body) => {
                 node.handle_in(now, partition, Input::Resolve { workflow, idempotency_key, status, body })
             }

@@ -30,7 +30,7 @@ pub const LATEST_ARRIVAL: Micros = 4 * SECOND;
 pub struct Service {
     /// By idempotency key: the call, its response, and when it first arrived.
     served: BTreeMap<String, (Call, Response, Micros)>,
-    /// The keys under which an attempt has been sent.
+    /// The keys under which an attempt has left.
     attempted: BTreeSet<String>,
     /// How many responses have been drawn and not saved.
     unsaved: usize,
@@ -64,7 +64,6 @@ impl<'s> World<'s> {
             .iter_mut()
             .filter(|begun| begun.digest == digest && begun.call == call)
             .for_each(|begun| (begun.is_sent, begun.is_halted_by_hand) = (true, false));
-        let is_first = self.service.attempted.insert(key.clone());
         let profile = &self.fault_phase.profile;
         let latency = match self.in_fault_phase {
             _ if profile.is_exact => profile.service_latency,
@@ -72,7 +71,16 @@ impl<'s> World<'s> {
             false => 10 * MILLISECOND,
         };
         let fails = self.in_fault_phase && random.chance(profile.service_failure_rate);
-        if self.now >= self.service.down_until && !fails {
+        let is_served = self.now >= self.service.down_until && !fails;
+        // Half of the calls fail for want of a connection, whenever the service is down.
+        let leaves = is_served || if fails { random.chance(0.7) } else { digest.is_multiple_of(2) };
+        self.check_doubt(process, &call, !headers.is_empty(), leaves);
+        if !leaves {
+            self.counts.add("service: attempts that did not leave", 1);
+            return self.schedule(self.now + random.span(100, SECOND / 2), Event::Local(process, Local::NotSent(id)));
+        }
+        let is_first = self.service.attempted.insert(key.clone());
+        if is_served {
             let delivery = Delivery { key, call, caller: Some((process, id)), headers, is_first };
             return self.schedule(self.now + latency, Event::Call(Box::new(delivery)));
         }
@@ -192,6 +200,12 @@ impl<'s> World<'s> {
         })?;
         self.counts.add("service: refusals before the key was looked up", 1);
         Some(refusal)
+    }
+
+    /// Whether an attempt at this call that is in doubt looks for some header, in every version that has begun it.
+    pub(super) fn shows_its_doubt(&self, call: &Call) -> bool {
+        let answers = |(version, service): Declared<'s>| &version.program.services[service].answers;
+        self.services_of(call).into_iter().all(|it| answers(it).iter().any(|answer| answer.in_doubt.is_some()))
     }
 
     /// The call's service in each version that has a workflow which has begun it, the oldest first.

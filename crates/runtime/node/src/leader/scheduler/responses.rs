@@ -10,12 +10,12 @@ use crate::leader::Context;
 use crate::leader::responses::Response;
 use crate::leader::run_queue::{Job, JobClass};
 use crate::sim_hooks::covered;
+use crate::stored::suspended::Unsent;
 use crate::{CallResponse, Effect, FailedAttempt, NoResponse, WorkflowId, WorkflowNumber, metered};
 
 /// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
 pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, NoResponse>) -> Option<(u16, Vec<u8>)> {
     let is_unsent = ticket.is_holding_up && response.as_ref().is_err_and(|it| it.is_unsent);
-    let leaves_no_doubt = !ticket.is_in_doubt && response.as_ref().is_err_and(|it| it.has_not_left);
     let failure = match response {
         Err(NoResponse { cause, retry_after, .. }) => {
             FailedAttempt { retry_after, ..FailedAttempt::without_response(&cause) }
@@ -37,14 +37,27 @@ pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, N
         cx.env.services.note_unsent(cx.env.now, ticket);
     }
     let line = cx.env.services.failures.note(cx.env.now, ticket, failure, is_unsent);
-    if leaves_no_doubt {
-        cx.env.services.failures.clear_doubt(ticket.id);
-    }
     cx.env.effects.extend(line.map(Effect::Notice));
     None
 }
 
 impl Scheduler {
+    /// An attempt that has not left leaves its call as it was. It clears no earlier attempt's doubt.
+    pub(super) fn note_if_still_unsent(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        response: &Result<CallResponse, NoResponse>,
+    ) {
+        if !ticket.is_in_doubt && response.as_ref().is_err_and(|it| it.has_not_left) {
+            let unsent = Unsent { step: ticket.step, was_tried: true };
+            if let Some(workflow) = self.running.get_mut(&ticket.workflow) {
+                workflow.believe_unsent(&self.shared, unsent);
+            }
+            self.shared.note_unsent(cx, ticket.workflow, Some(unsent));
+        }
+    }
+
     /// Gives a workflow the response that resolves its call, as soon as there is time and room for that.
     pub(super) fn respond(&mut self, cx: &mut Context, ticket: Ticket, status: u16, body: Vec<u8>) {
         let Ticket { workflow: id, step, half_over_at, .. } = ticket;

@@ -7,7 +7,7 @@
 //! An attempt also needs a place in its service's window. It waits for that first, and asks the clocks only once it has
 //! one, so nothing comes between their readings and the sending.
 //!
-//! A call is *in doubt* once an earlier attempt may have been sent, by any leader. A refusal may then speak only of the
+//! A call is *in doubt* unless it is known to be [unsent](super::unsent). A refusal may then speak only of the
 //! attempt that got it, so the program can demand a header which shows that it is the saved result for the key.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -34,6 +34,8 @@ const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 const BACKOFF_AFTER_ONE_LOSS: Micros = 5 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
+/// How often a call that waits for a handover looks whether that has been called off.
+const HANDOVER_PAUSE: Micros = 100 * MILLISECOND;
 const STUCK_AFTER: Micros = 60 * SECOND;
 
 pub struct Calling {
@@ -58,8 +60,6 @@ pub struct Calling {
     pub attempt: Attempt,
     /// Whether the service may have yet to hear of the call, so that its next attempt counts as the first.
     may_be_unsent: bool,
-    /// Whether an attempt may have been sent, if only in what a forced recovery forgot.
-    is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,7 +108,6 @@ impl Workflow {
         let lacks = env.credentials.authorize(&mut call, &self.secrets, &shared.pairings).err();
         let may_have_been_decided = self.may_have_forgotten_decisions(shared);
         let is_unsent = matches!(attempt, Attempt::First { .. });
-        let may_have_run_before = self.may_have_forgotten_effects(shared);
         Some(Calling {
             call: *call,
             id: shared.call_id(self.id, step),
@@ -130,12 +129,15 @@ impl Workflow {
             attempt,
             // The last leader may have queued it. It would not have suspended it then.
             may_be_unsent: is_unsent || !self.journal.suspended,
-            is_in_doubt: (!is_unsent || may_have_run_before) && !planted(Bug::InheritedCallIsNotInDoubt),
         })
     }
 
     /// Begins a call whose intent is committed.
     pub(super) fn call(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, calling: Box<Calling>) {
+        if planted(Bug::InheritedCallIsNotInDoubt) {
+            self.note_new_call(shared, step);
+        }
+        shared.unsent_calls.has_calls = true;
         if calling.looks_old_already(cx.env) {
             return self.restart_call_timer(cx, shared, step, calling);
         }
@@ -174,18 +176,20 @@ impl Workflow {
             covered("unsent attempt made again as the first");
             calling.may_be_unsent = true;
         }
-        let must_probe_before_call = self.must_probe_before_call(shared);
+        let (must_probe_before_call, may_be_postponed) = (self.must_probe_before_call(shared), self.may_be_postponed());
+        let must_await_handover = self.must_await_handover(shared);
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
         let has_a_client = self.obligations.early_answer.is_none();
         let has_holds = has_a_client && self.obligations.holds().next().is_some();
         let is_holding_up = has_holds && calling.may_be_unsent;
-        let urgency = match calling.attempt {
+        let is_first = matches!(calling.attempt, Attempt::First { .. }) || self.unsent.is_some_and(|it| !it.was_tried);
+        let urgency = match () {
             _ if is_holding_up => Urgency::First,
             // Calls that follow an answer leave at least half of their window's places to other services.
-            Attempt::First { .. } if !has_a_client => Urgency::Awaited,
+            _ if is_first && !has_a_client => Urgency::Awaited,
             _ if !has_a_client => env.services.failures.urgency_in_background(id),
-            Attempt::First { .. } => Urgency::First,
+            _ if is_first => Urgency::First,
             // A caller that is still waiting asks again before its lease is over.
             _ if env.now < self.asked_at + 3 * WAIT_LEASE => Urgency::Awaited,
             _ => env.services.failures.urgency_in_background(id),
@@ -223,11 +227,13 @@ impl Workflow {
         } else if calling.lacks.is_some() {
             covered("secret withheld");
             self.back_off(env, shared);
-        } else if !needs_no_round && calling.is_expired(env, env.now) {
+        } else if !needs_no_round && !may_be_postponed && calling.is_expired(env, env.now) {
             covered("call expired");
             self.back_off(env, shared);
         } else if let Some(until) = calling.paused_until(env) {
             calling.attempt = Attempt::BackingOff { until };
+        } else if must_await_handover {
+            self.await_handover(env, shared);
         } else if must_probe_before_call {
             self.probe_before_call(cx, shared);
         } else if !env.services.request(env.now, ticket) {
@@ -237,7 +243,7 @@ impl Workflow {
                 self.unsuspend(cx, shared);
             }
         } else if needs_no_round {
-            calling.send(env, shared, self.id);
+            self.send(cx, shared);
         } else {
             covered(if urgency == Urgency::First { "first attempt timed" } else { "retry timed" });
             self.ask_the_clocks(cx, shared);
@@ -258,10 +264,22 @@ impl Workflow {
 
     /// Goes on with an attempt that was queued. If it has been given no place, it counts as having failed.
     pub fn dequeue_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, has_place: bool) {
-        if has_place { self.ask_the_clocks(cx, shared) } else { self.back_off(cx.env, shared) }
+        match has_place {
+            true if self.must_await_handover(shared) => self.await_handover(cx.env, shared),
+            true => self.ask_the_clocks(cx, shared),
+            false => self.back_off(cx.env, shared),
+        }
+    }
+
+    fn await_handover(&mut self, env: &mut Env, shared: &SchedulerState) {
+        let State::Calling(step, calling) = &mut self.state else { return };
+        covered("call waited for a handover");
+        env.services.give_back(shared.call_id(self.id, *step));
+        calling.attempt = Attempt::BackingOff { until: env.now + HANDOVER_PAUSE };
     }
 
     fn ask_the_clocks(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        self.postpone_if_old(cx, shared);
         let State::Calling(_, calling) = &mut self.state else { return };
         calling.attempt = Attempt::Timing { round: cx.read_index.request(), until: cx.env.now + ROUND_LIMIT };
         calling.asked = cx.env.clocks.latest(cx.env.now);
@@ -289,11 +307,15 @@ impl Workflow {
             self.log_start(cx, shared, since);
             self.wait = wait;
         }
-        if let State::Calling(_, calling) = &mut self.state {
-            covered("call retried");
-            calling.send(cx.env, shared, self.id);
-        }
+        covered("call retried");
+        self.send(cx, shared);
         false
+    }
+
+    fn send(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        let is_in_doubt = !self.take_unsent(cx, shared);
+        let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
+        calling.send(cx.env, shared, self.id, is_in_doubt);
     }
 
     /// Handles the end of an attempt, with its response if that resolves the call.
@@ -373,13 +395,13 @@ impl Calling {
             && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
     }
 
-    fn send(&mut self, env: &mut Env, shared: &SchedulerState, workflow: WorkflowId) {
+    fn send(&mut self, env: &mut Env, shared: &SchedulerState, workflow: WorkflowId, is_in_doubt: bool) {
         let id = self.id;
         assert!(!env.services.is_in_flight(id), "a call has one attempt in flight at a time");
         assert!(!shared.responses.has_one_for(workflow), "no attempt follows an accepted response");
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         (self.attempt, self.may_be_unsent) = (Attempt::Sent, false);
-        let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));
+        let headers = env.services.mark_sent(env.now, id, is_in_doubt);
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone(), headers });
     }
@@ -413,12 +435,13 @@ impl Calling {
         env.services.is_in_flight(self.id) || self.quiet_time_left(env, workflow) != Some(0)
     }
 
-    pub fn stuck(&self, env: &Env, now: Time, workflow: WorkflowId) -> Option<StuckCall> {
+    pub fn stuck(&self, env: &Env, now: Time, of: &Workflow) -> Option<StuckCall> {
         if self.attempt == (Attempt::First { timer_restarted: false }) {
             return None;
         }
-        let (age, expired) =
-            (env.clocks.latest(now).agreed_age(&self.since), self.is_left_to_operator || self.is_expired(env, now));
+        let (workflow, (_, waited_unsent)) = (of.id, of.obligations.postponed);
+        let age = env.clocks.latest(now).agreed_age(&self.since).saturating_add(waited_unsent);
+        let expired = self.is_left_to_operator || !of.may_be_postponed() && self.is_expired(env, now);
         let (seconds, withheld) = (age / SECOND, self.lacks.is_some());
         let stuck = || StuckCall {
             workflow: workflow.number.0,

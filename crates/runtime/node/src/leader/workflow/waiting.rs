@@ -201,7 +201,7 @@ impl Workflow {
             let notes = Notes {
                 owes: !self.has_no_settlements(),
                 has_lost_a_hold: self.has_lost_a_hold,
-                was_released: self.was_released == Some(true),
+                call: self.call_note(shared),
             };
             shared.suspended.put(cx, reminder, &self.name, StoredJournal { bytes: journal.into(), notes }, claims);
             if !self.is_answered() {
@@ -256,16 +256,14 @@ impl Workflow {
     /// Whether an operator should hear of this workflow.
     pub fn is_in_trouble(&self, env: &Env, now: Time) -> bool {
         match &self.state {
-            State::Calling(_, calling) => calling.stuck(env, now, self.id).is_some(),
+            State::Calling(_, calling) => calling.stuck(env, now, self).is_some(),
             state => matches!(state, State::Blocked),
         }
     }
 
     pub fn summary(&self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
         let (waits_for, stuck_call) = match &self.state {
-            State::Calling(_, calling) | State::Retiming(_, calling) => {
-                (WaitsFor::Call, calling.stuck(env, now, self.id))
-            }
+            State::Calling(_, calling) | State::Retiming(_, calling) => (WaitsFor::Call, calling.stuck(env, now, self)),
             State::Logging(Some((_, Op::Call { .. }))) => (WaitsFor::Call, None),
             // Until its halt is committed, the next leader may find another outcome, and go on.
             _ if self.may_have_an_unlogged_stop() => (WaitsFor::Shard, None),
@@ -339,7 +337,7 @@ impl ReplayedWorkflow {
         let (waits_for, stuck_call) = match self.next {
             Some(Next::Perform(_, op)) if workflow.obligations.pending.is_some() => {
                 match workflow.calling(env, shared, op, Attempt::Inherited) {
-                    Some(calling) => (WaitsFor::Call, calling.stuck(env, now, workflow.id)),
+                    Some(calling) => (WaitsFor::Call, calling.stuck(env, now, workflow)),
                     _ => (WaitsFor::Shard, None),
                 }
             }

@@ -240,7 +240,10 @@ fn a_goaway_clears_only_later_streams_with_no_response_and_only_if_it_has_no_err
         service.frame(GOAWAY, 0, 0, &[kept.to_be_bytes(), [0, 0, 0, code]].concat());
         service.0.sock.shutdown(std::net::Shutdown::Write).unwrap();
         let told = BTreeMap::from_iter((0..3).map(|_| rig.report()));
-        assert_eq!(Vec::from_iter(told.into_values().map(|it| it.unwrap_err().has_not_left)), [false, false, has_not_left]);
+        assert_eq!(
+            Vec::from_iter(told.into_values().map(|it| it.unwrap_err().has_not_left)),
+            [false, false, has_not_left]
+        );
     }
 }
 
