@@ -119,6 +119,7 @@ The code and its comments use these beside those of [the glossary](../docs/gloss
 | plan | What the compiler lowers a program to: [each role's operations, commits, messages and waits](../docs/plan.md). |
 | planted bug | A deliberate mistake in the runtime, which a test switches on to show that the simulator catches it. |
 | probation | The moments after a replica starts, in which it asks every witness whether it has been rolled back, and does not serve. |
+| unsent | Of a call: [no attempt at it can have reached its service](unsent-calls.md). |
 | proviso | The `unless` or the `when in doubt` of a service's answer, which [decides whether a response counts](../docs/language.md#answers-in-doubt). |
 | quiescent | Of a node: it has no work in flight. |
 | Raft | The consensus protocol that orders a group's workflows, bounded counters and ordered values. Lattices do not go through it. |
