@@ -358,6 +358,9 @@ fn a_draining_leader_hands_over_and_its_successor_repeats_the_call_under_the_sam
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     let buy = cluster.send("buy k 1");
     cluster.wait(50 * MILLISECOND);
+    // A handover waits for a first attempt, but not for a retry.
+    cluster.time_out_calls();
+    cluster.run_until(|it| !it.hanging.is_empty());
     cluster.stuck = None;
     cluster.input(leader, Input::Drain);
     assert!(!cluster.status(leader).ready && !cluster.is_drained(leader));
@@ -365,7 +368,7 @@ fn a_draining_leader_hands_over_and_its_successor_repeats_the_call_under_the_sam
     assert!(cluster.is_drained(leader));
     cluster.kill(leader);
     assert_ne!(cluster.answer(buy), "504");
-    assert!(matches!(&cluster.calls[..], [first, second] if first == second), "{:?}", cluster.calls);
+    assert!(matches!(&cluster.calls[..], [a, b, c] if a == b && b == c), "{:?}", cluster.calls);
 }
 
 #[test]

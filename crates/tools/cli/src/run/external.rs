@@ -62,7 +62,7 @@ impl External {
         let service = &context.program.services[call.service];
         let secret = service.bearer.map(|id| context.settings[id].text());
         let key = format!("{:016x}-{name}", self.run);
-        let (started, mut pause, mut is_in_doubt) = (Instant::now(), FIRST_PAUSE, false);
+        let (mut started, mut pause, mut is_in_doubt) = (Instant::now(), FIRST_PAUSE, false);
         while started.elapsed().as_secs() < service.retry_seconds {
             let received = timeout(ATTEMPT_TIMEOUT, self.send(call, &key)).await;
             let asked = if let Ok(Ok(received)) = &received { received.retry_after } else { 0 };
@@ -93,6 +93,10 @@ impl External {
             let left = Duration::from_secs(service.retry_seconds).saturating_sub(started.elapsed());
             sleep(pause.max(Duration::from_micros(pause_asked_for(asked, left.as_micros() as u64)))).await;
             pause = LONGEST_PAUSE.min(pause * 2);
+            // The service has yet to hear of the key, so it cannot forget it.
+            if !is_in_doubt {
+                started = Instant::now();
+            }
         }
         eprintln!("call {key} to `{}` will not be sent again", service.name);
         std::future::pending().await

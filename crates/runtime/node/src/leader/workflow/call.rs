@@ -464,7 +464,7 @@ impl Calling {
             body: Some(String::from_utf8_lossy(&self.call.body).into()),
             last_attempt: env.services.failures.last(self.id),
         };
-        (age > STUCK_AFTER || expired || withheld).then(stuck)
+        (age > STUCK_AFTER.min(self.retry_for) || expired || withheld).then(stuck)
     }
 }
 
