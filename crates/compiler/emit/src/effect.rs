@@ -14,7 +14,7 @@ use crate::scope::{Input, Kind};
 impl Emitter<'_> {
     pub fn read(&mut self, operation: &Operation, read: Read, name: VarId, until: Option<&Expr>) -> TokenStream {
         let outcome = self.fetch(self.constants.step(operation.step), read);
-        let expired = self.expired(operation, read.place.state, quote!(Read::Expired));
+        let expired = self.expired(operation, quote!(Read::Expired));
         let cases = vec![
             self.sealed(operation, read.place.state, name),
             self.unavailable(operation),
@@ -103,7 +103,7 @@ impl Emitter<'_> {
             .map(|second| quote!(Closing::Closed(_) if #step == #first => { #step = #second; continue; }));
         let body = self.block_scope(|this| {
             let (outcome, unavailable) = (this.fetch(quote!(#step), read), this.unavailable(operation));
-            let expired = this.expired(operation, read.place.state, quote!(Read::Expired));
+            let expired = this.expired(operation, quote!(Read::Expired));
             let late = this.late(operation);
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
             let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
@@ -154,7 +154,7 @@ impl Emitter<'_> {
     }
 
     pub fn seal(&mut self, operation: &Operation, Place { state, key, .. }: Place, name: VarId) -> TokenStream {
-        let expired = self.expired(operation, state, quote!(Sealing::Expired));
+        let expired = self.expired(operation, quote!(Sealing::Expired));
         let (key, step, state) =
             (self.sent(&key.value), self.constants.step(operation.step), &self.globals.states[state]);
         let outcome = quote!(#state.seal(&cx, #step, #key).await);

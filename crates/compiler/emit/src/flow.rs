@@ -1,6 +1,6 @@
 //! Flows: the main line is straight code, and each arm is a block that returns.
 
-use becalm_ir::{End, Expr, Outcome, Span, StateId, StateKind, VarId};
+use becalm_ir::{End, Expr, Outcome, Span, VarId};
 use becalm_plan::{Action, Arm, Block, Operation, OtherCalls, Pass};
 use proc_macro2::TokenStream;
 use quote::quote;
@@ -129,11 +129,11 @@ impl Emitter<'_> {
         })
     }
 
-    /// The arm of a `match` for a key that is gone. Even a state that does not expire has one, since it may in another version.
-    pub fn expired(&mut self, operation: &Operation, state: StateId, variant: TokenStream) -> Option<TokenStream> {
-        let may_expire = !matches!(self.program.states[state].kind, StateKind::Bounded);
-        let fault = may_expire.then(|| quote!(#variant => return Err(Fault::Expired),));
-        self.case(operation, Outcome::Expired, variant, false).or(fault)
+    /// The arm of a `match` for a key that is gone. Even a state that does not expire has one, since it may in another version,
+    /// or be retired and deleted.
+    pub fn expired(&mut self, operation: &Operation, variant: TokenStream) -> Option<TokenStream> {
+        let fault = quote!(#variant => return Err(Fault::Expired),);
+        self.case(operation, Outcome::Expired, variant, false).or(Some(fault))
     }
 
     /// Goes on with `main`, whose payload is bound to `name`, or else takes one of `cases`. A case is `None` if

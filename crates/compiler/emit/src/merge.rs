@@ -24,7 +24,7 @@ impl Emitter<'_> {
         let cases = vec![
             self.case(operation, Outcome::Sealed, quote!(Merged::Sealed), false),
             self.case(operation, Outcome::Full, quote!(Merged::Full), false),
-            self.expired(operation, merge.state, quote!(Merged::Expired)),
+            self.expired(operation, quote!(Merged::Expired)),
         ];
         let (state, step, name) = (
             self.globals.states[merge.state].clone(),

@@ -165,6 +165,7 @@ impl<K: Value> Bounded<K> {
     pub async fn merge(&self, cx: &Cx, step: StepId, increments: impl Into<Vec<Increment>>) -> Merged {
         match perform(cx, step, Op::Increment { table: self.table, increments: increments.into() }).await {
             Outcome::Done => Merged::Done,
+            Outcome::Expired => Merged::Expired,
             other => unexpected(other),
         }
     }
@@ -192,6 +193,7 @@ impl<K: Value> Bounded<K> {
             Outcome::Short(keys) => Taking::Short(keys.iter().map(|key| K::from_bytes(key)).collect()),
             Outcome::Busy => Taking::Busy,
             Outcome::Unavailable => Taking::Unavailable,
+            Outcome::Expired => return Err(Fault::Expired),
             other => unexpected(other),
         })
     }

@@ -96,8 +96,7 @@ impl LeaderExchange {
         self.term = peers.term(self.group);
         // The round tells an answer to the first copy from one to a later copy, before which the first may have run.
         let is_later_copy = std::mem::replace(&mut self.was_sent, true) && self.is_once && !self.may_have_begun;
-        let round = u32::from(is_later_copy && env.lifetimes.erasures().next().is_some());
-        let correlation_id = CorrelationId { round, ..correlation_id };
+        let correlation_id = CorrelationId { round: is_later_copy.into(), ..correlation_id };
         if let Some(follower) = self.follower.take().filter(|_| !is_news) {
             peers.lagged(env, follower);
         }
@@ -152,11 +151,10 @@ impl LeaderExchange {
         SubRequestStatus::Parked
     }
 
-    /// A 410 says that this attempt stored nothing. But it may have begun the very workflow whose answer has been erased.
-    pub fn handle_outcome(&self, env: &Env, round: u32, outcome: Outcome) -> SubRequestStatus {
+    /// A 410 says that this attempt stored nothing. But it may have begun the very workflow whose answer is gone.
+    pub fn handle_outcome(&self, round: u32, outcome: Outcome) -> SubRequestStatus {
         let is_doubtful = (self.may_have_begun || round > 0)
-            && matches!(&outcome, Outcome::Answer(reply @ Reply { status: 410, .. }) if *reply == Reply::gone())
-            && env.lifetimes.erasures().next().is_some();
+            && matches!(&outcome, Outcome::Answer(reply @ Reply { status: 410, .. }) if *reply == Reply::gone());
         SubRequestStatus::Done(if is_doubtful { Outcome::MaybeMerged } else { outcome })
     }
 

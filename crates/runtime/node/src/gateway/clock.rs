@@ -1,9 +1,50 @@
 //! A workflow keeps its parameters `from now` for good, so a gateway gives none unless the replicas' clocks agree with it.
+//! It ages their readings by its own clock, and so cannot tell that this has stood still. So the workflow's leader judges too.
+//!
+//! A gateway whose clock is behind would also take an expired token or an old webhook, so it judges those by the replicas' time.
 
-use super::Task;
+use super::{Gateway, TICK, Task};
 use crate::caller::Caller;
 use crate::env::Env;
-use crate::{Coroutine, MILLISECOND, Micros, NodeId, Reply, RequestId, Run, Trace};
+use crate::{Coroutine, Cx, MILLISECOND, Micros, NodeId, Reply, Request, RequestId, Run, Shard, Time, Trace};
+
+/// The latest time that most replicas of some shard have given, if that is far ahead of this gateway's clock.
+#[derive(Default)]
+pub(super) struct ClusterTime {
+    ahead: Option<Time>,
+    review_at: Time,
+}
+
+impl Gateway {
+    /// Refuses a request whose token or signature is too old by the replicas' clocks, while this gateway's is behind.
+    #[inline]
+    pub(super) fn check_age(&mut self, env: &mut Env, caller: &mut Caller, request: &Request) -> Result<(), Reply> {
+        if request.authorization.is_none() && request.signature.is_none() {
+            return Ok(());
+        } else if env.now >= self.cluster_time.review_at {
+            let layout = env.config.layout.clone();
+            let ahead = layout.shards().filter_map(|shard| time_if_ahead(env, caller, shard)).max();
+            self.cluster_time = ClusterTime { ahead, review_at: env.now + TICK };
+        }
+        let Some(time) = self.cluster_time.ahead else { return Ok(()) };
+        match (self.route)(Cx::of_request(self.settings.clone(), time), request) {
+            Err(reply) if reply.status == 401 => Err(reply),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// No reading is aged, so the result is a time that has passed, whatever this gateway's clock has done.
+fn time_if_ahead(env: &mut Env, caller: &mut Caller, shard: Shard) -> Option<Time> {
+    let latest = env.clocks.wall(env.now).0.saturating_add(env.config.tuning.clock_tolerance);
+    let readings = env.replicas(shard).iter().filter_map(|&node| caller.peers.wall_clock(node));
+    let mut ahead = Vec::from_iter(readings.map(|(_, wall)| wall).filter(|wall| wall.0 > latest));
+    if !ahead.is_empty() {
+        caller.peers.ping_the_silent(env, shard);
+    }
+    ahead.sort_unstable();
+    ahead.into_iter().nth_back(env.replicas(shard).len() / 2)
+}
 
 impl Task {
     pub(super) fn note_what_was_supplied(&mut self, env: &mut Env, id: RequestId) {
@@ -23,7 +64,14 @@ impl Task {
         })
     }
 
-    /// Whether that is so because a clock differs, and not only because replicas are silent.
+    /// Makes later requests wait for new readings, since a leader may have found this one's time wrong.
+    pub(super) fn doubt_its_time(&self, caller: &mut Caller) {
+        if self.time.is_some() {
+            caller.peers.forget_wall_clocks();
+        }
+    }
+
+    /// Whether its time is unconfirmed because a clock differs, and not only because replicas are silent.
     pub(super) fn has_a_disputed_time(&self, env: &Env, caller: &Caller) -> bool {
         let mut replicas = env.config.layout.shards().flat_map(|shard| env.replicas(shard));
         let is_disputed = |time| replicas.any(|&node| agrees(env, caller, node, time) == Some(false));

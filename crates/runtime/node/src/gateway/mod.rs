@@ -70,6 +70,7 @@ pub struct Gateway {
     pub live: live::LiveRequests,
     scratch: Scratch,
     read_ahead: Option<joint_reads::ReadAhead>,
+    cluster_time: clock::ClusterTime,
 }
 
 struct Task {
@@ -151,6 +152,7 @@ impl Gateway {
             live: Default::default(),
             scratch: Default::default(),
             read_ahead: None,
+            cluster_time: Default::default(),
         };
         gateway.follow_later_versions(&[]);
         gateway
@@ -205,7 +207,7 @@ impl Gateway {
             covered("request was for a newer version");
             return respond(env, id, for_a_newer_version());
         }
-        let (name, limit, code) = match self.admit(env, request) {
+        let (name, limit, code) = match self.check_age(env, caller, request).and_then(|()| self.admit(env, request)) {
             Ok((name, ..)) if self.closed.iter().any(|closed| closed == name) => {
                 env.timings.record_request(name, 503, waited);
                 return respond(env, id, closed());
@@ -305,6 +307,7 @@ impl Gateway {
         };
         task.wrote |= matches!(waited_for, TaskWait::Write(_) | TaskWait::Inquiry { .. });
         if let Outcome::MaybeMerged = outcome {
+            task.doubt_its_time(caller);
             return task.give_up(env, caller, id, Reply::unknown);
         }
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
@@ -367,6 +370,7 @@ impl Gateway {
         } else {
             let work = match op {
                 Op::Poll => Work::watch(env, task.code.flow().expect("only a flow waits").last_read()),
+                Op::Once { .. } => Work::once(env, step, op, task.time.map(Time)),
                 op => Work::of(env, step, op, None),
             };
             self.begin_work(env, caller, id, &mut task, work.when_held(when_held), writes);

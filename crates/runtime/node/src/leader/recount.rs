@@ -11,7 +11,7 @@
 //! compare with those of the count, and a held counter takes those that it has forgotten. See `journal/named-increments.md`.
 
 use super::Context;
-use super::counters::{counter, put_counter};
+use super::counters::{counter, counter_unless_deleted, put_counter};
 use crate::consensus::{Counter, Name};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Hashes, Space};
@@ -100,7 +100,7 @@ pub(super) fn add_forgotten(
     // A counter that has been lowered has the units of its count, which may have included these.
     let mark = lowered_since_shown(&increment.key, founding).key(cx.disk, table);
     let units = if cx.proposer.read_once::<u64>(cx.disk, &mark).is_some() { 0 } else { increment.amount };
-    let (stored, found) = counter(cx, table, &increment.key);
+    let Some((stored, found)) = counter_unless_deleted(cx, table, &increment.key) else { return Finding::AlreadyDone };
     put_counter(cx, stored, Counter { units: found.units + u128::from(units), ..found });
     cx.proposer.put(receipt, &true);
     Finding::Added { units }

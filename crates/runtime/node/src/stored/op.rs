@@ -224,8 +224,8 @@ pub enum Outcome {
     Expired,
     /// The read is not made, because its wait is over: the last one fell short, and had begun after the deadline.
     Late,
-    /// A key of the merge is gone, and nobody can tell whether it had the facts first; or the answer of a `once` is erased, and
-    /// this attempt may have begun its workflow. No flow is given this.
+    /// A key of the merge is gone, and nobody can tell whether it had the facts first; or the answer of a `once` is gone or
+    /// its time is wrong, and this attempt may have begun its workflow. No flow is given this.
     MaybeMerged,
     /// The key has a seal with no note, and these facts if it was read. A flow ends at this with a runtime error.
     NoteLost(Facts),

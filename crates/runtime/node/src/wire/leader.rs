@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::stored::journal::SecretDigest;
 use crate::stored::{OperationId, Sender, Senders};
 use crate::{
-    Bytes, Correction, Increment, Op, OpenTake, OperationNumber, Partition, RoleId, StepId, TableId, TierId, Version,
-    WorkflowNumber,
+    Bytes, Correction, Increment, Op, OpenTake, OperationNumber, Partition, RoleId, StepId, TableId, TierId, Time,
+    Version, WorkflowNumber,
 };
 
 /// The indexes of a group of the sender's shard, and of one of the receiver's.
@@ -31,8 +31,8 @@ pub struct ToLeader<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LeaderRequest {
     /// The part of a step's operation that has this group's keys. A read has one key. A take or a fold needs an origin.
-    /// A `once` comes with the digests of its gateway's secrets.
-    Perform { step: StepId, op: Op, origin: Option<Origin>, secrets: Vec<SecretDigest> },
+    /// A `once` comes with the digests of its gateway's secrets, and with the time that it has for a parameter `from now`.
+    Perform { step: StepId, op: Op, origin: Option<Origin>, secrets: Vec<SecretDigest>, time: Option<Time> },
     /// Ends a take's hold on these keys.
     Settle { operation_id: OperationId, table: TableId, keys: Vec<Bytes>, commit: bool },
     /// Asks for a page of the holds of these senders that have numbers `below` this one. Gives `Holds`.

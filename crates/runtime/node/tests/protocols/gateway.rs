@@ -1,8 +1,9 @@
 //! What a gateway tells its balancer and its operator.
 
-use becalm_node::{NodeId, SECOND};
+use becalm_node::{Bytes, Cx, Input, NodeId, Part, Program, Reply, Request, Routed, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::program::GATEWAY;
 
 #[test]
 fn a_new_gateway_is_ready_within_a_second_although_a_shard_is_down() {
@@ -132,6 +133,49 @@ fn a_gateway_whose_clock_leaps_gives_no_time_to_a_workflow() {
     cluster.fast.insert(GATE, 30 * SECOND);
     cluster.start(GATE);
     assert_ne!(cluster.ask("say c from_now"), "503");
+}
+
+/// The gateway hears nothing for 150 s, in which its clock stands still.
+fn freeze_the_gateway(cluster: &mut Cluster) {
+    cluster.pause(GATE, |cluster| cluster.wait(150 * SECOND));
+    cluster.fast.extend((0..GATE).map(|node| (node, 150 * SECOND)));
+    cluster.now -= 150 * SECOND;
+}
+
+#[test]
+fn a_gateway_that_was_frozen_with_its_clock_gives_no_time_to_a_workflow() {
+    let mut cluster = Cluster::new();
+    assert_ne!(cluster.ask("say a from_now"), "503");
+    freeze_the_gateway(&mut cluster);
+    let answers = ["say b from_now", "say c from_now", "hear b"].map(|it| cluster.ask(it));
+    assert_eq!(answers, ["504", "503", "Values([None])"]);
+}
+
+#[test]
+fn a_gateway_whose_clock_is_behind_judges_a_token_by_the_time_of_most_replicas() {
+    /// The token is the time at which it expires.
+    fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
+        if cx.arrived().0 >= u64::from_be_bytes(request.authorization.unwrap().try_into().unwrap()) {
+            return Err(Reply { status: 401, body: Bytes::default() });
+        }
+        let Part::Gateway { route } = GATEWAY.part else { unreachable!() };
+        route(cx, request)
+    }
+    static GUARDED: Program = Program { part: Part::Gateway { route }, ..GATEWAY };
+    for (ahead, expected) in [(&SETS[..1], "open "), (&SETS[..], "401")] {
+        let mut cluster = Cluster::new();
+        cluster.edited_gateway = Some(&GUARDED);
+        cluster.fast.extend(ahead.iter().map(|&node| (node, 150 * SECOND)));
+        cluster.start(GATE);
+        cluster.quiesce();
+        let answers = [100, 200].map(|seconds_left| {
+            let token = (cluster.now + seconds_left * SECOND).to_be_bytes();
+            let request = Request { target: "read k", authorization: Some(&token), ..Request::default() };
+            cluster.input(GATE, Input::Request { id: seconds_left, request, waited: 0 });
+            cluster.answer(seconds_left)
+        });
+        assert_eq!(answers, [expected, "open "]);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A build that lacks a retired state keeps and copies its bytes, and invents no outcome for a step on it.
 
-use becalm_node::{NodeId, Program, SECOND, Schema, WaitsFor};
+use becalm_node::{Correction, Finding, NodeId, Program, SECOND, Schema, WaitsFor};
 
 use super::{at_its_call, at_its_take};
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
@@ -137,5 +137,40 @@ fn a_shard_whose_journals_name_retired_states_can_be_recovered_by_force() {
         cluster.wait(LONG);
         assert_eq!(awaited(&mut cluster), [WaitsFor::Program]);
         assert_eq!(SETS.map(|node| cluster.status(node).unpromoted_reservations), [0; 3]);
+    }
+}
+
+/// Runs `becalm reconcile delete` on the counters, until it has deleted something if it `is_interrupted`.
+fn delete_counters(cluster: &mut Cluster, is_interrupted: bool) {
+    let mut from = 0;
+    while from < 1 << 32 {
+        // These pages are far shorter than a partition, as the last of a real one's may be.
+        let partition = u64::from(cluster.layout().partition(b"u")) << 18;
+        let is_near = (partition..partition + (1 << 18)).contains(&from);
+        let to = if is_near {
+            from + (1 << 10)
+        } else if from < partition {
+            partition
+        } else {
+            1 << 32
+        };
+        let correction = Correction::DeleteRetired { table: 1, replica: UNITS[0], hashes: from..to };
+        let Finding::Swept { count, end } = cluster.reconcile(UNITS[0], &[], correction) else { panic!() };
+        from = if is_interrupted && count > 0 { u64::MAX } else { end };
+    }
+}
+
+#[test]
+fn a_deleted_counter_is_gone_after_a_rollback_and_counts_no_repeat() {
+    for is_interrupted in [false, true] {
+        let mut cluster = Cluster::new();
+        let restocks = Vec::from_iter((0..20).map(|id| format!("increment u {id}")));
+        restocks.iter().for_each(|it| assert_eq!(cluster.ask(it), "Done"));
+        retire(&mut cluster, &["units"]);
+        delete_counters(&mut cluster, is_interrupted);
+        bring_the_version_back(&mut cluster);
+        restocks.iter().for_each(|it| _ = cluster.ask(it));
+        let answers = ["increment u new", "count u", "buy k 1", "increment v 1"].map(|it| cluster.ask(it));
+        assert_eq!(answers, ["Expired", "Expired", "Expired", "Done"]);
     }
 }

@@ -88,6 +88,7 @@ impl Done {
                 let kind = if *outcome == Outcome::Done { LastingEffect::Merge } else { LastingEffect::PartialMerge };
                 (kind, Keys::new(*table, writes.iter().map(|(key, _)| (key, None))))
             }
+            Op::Increment { increments, .. } if !may_have_stored(increments.len(), outcome) => return None,
             Op::Increment { .. } => (LastingEffect::Increment, Keys::of_increment(op)?),
             Op::Fold { table, key, .. } if !matches!(outcome, Outcome::RuntimeError | Outcome::Expired) => {
                 (LastingEffect::Fold, Keys::new(*table, [(key, None)]))
