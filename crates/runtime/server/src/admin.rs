@@ -5,6 +5,7 @@
 mod access;
 mod export;
 mod guard;
+mod long_answers;
 mod metrics;
 mod orders;
 mod program;
@@ -43,6 +44,7 @@ pub struct Admin {
     pub orders: Orders,
     pub backup: Backup,
     long_batch: reconcile::LongBatch,
+    long_answers: long_answers::LongAnswers,
     program: &'static becalm_node::Program,
     versions: program::Versions,
     /// The digest of the cluster's identity, for each status.
@@ -127,6 +129,7 @@ impl Admin {
             orders: Orders::new(setup),
             backup: Backup::default(),
             long_batch: reconcile::LongBatch::default(),
+            long_answers: long_answers::LongAnswers::default(),
             program: setup.program,
             versions: program::Versions::of(setup),
             identity: setup.cluster_identity.digest(),
@@ -146,6 +149,7 @@ impl Admin {
         disk: Option<&Disk>,
     ) {
         self.long_batch.expire(now);
+        self.long_answers.expire(now);
         let digests = (self.identity, self.orders.addresses);
         let has_served = self.orders.known_to_have_served();
         let status = |node: Option<&Node>| {
@@ -187,7 +191,10 @@ impl Admin {
                 _ if !self.guard.admits(now, &request) => self.guard.refuse(&request),
                 ("GET", "/status") => {
                     let body = serde_json::to_vec(&status(node.as_deref())).expect("plain data");
-                    self.guard.sign(&request, Response::json(200, body))
+                    self.guard.sign(&request, self.long_answers.keep_if_long(now, Response::json(200, body)))
+                }
+                ("GET", target) if let Some(query) = target.strip_prefix("/slice?of=") => {
+                    self.guard.sign(&request, self.long_answers.slice(now, query))
                 }
                 ("GET", target) if let Some(rest) = target.strip_prefix("/program") => {
                     self.guard.sign(&request, self.versions.answer(rest, disk, peers.keeper()))
@@ -202,7 +209,10 @@ impl Admin {
                 _ if let Some(answer) = self.backup.answer(now, node.as_deref_mut(), &request) => {
                     self.guard.sign(&request, answer)
                 }
-                _ => self.guard.sign(&request, command(now, node.as_deref_mut(), &request)),
+                _ => {
+                    let answer = command(now, node.as_deref_mut(), &request);
+                    self.guard.sign(&request, self.long_answers.keep_if_long(now, answer))
+                }
             })
         });
     }

@@ -199,6 +199,9 @@ impl<'a> Admin<'a> {
             let (status, answer) = (response.status().as_u16(), self.verify(&authorization, response));
             if status != 401 {
                 let answer = answer?;
+                if status == 206 && !target.starts_with("/slice") {
+                    return self.fetch_slices(node, serde_json::from_slice(&answer)?);
+                }
                 ensure!(status == 200, "it answered {status}: {}", String::from_utf8_lossy(&answer));
                 return Ok(answer);
             }
@@ -216,6 +219,17 @@ impl<'a> Admin<'a> {
             refused = Some(challenge.clone());
             std::thread::sleep(LONGEST_PAUSE * (RandomState::new().hash_one(challenge) % 100) as u32 / 100);
         }
+    }
+
+    /// Fetches an answer that was too long to be sent whole.
+    fn fetch_slices(&self, node: &Node, (id, length): (u64, usize)) -> Result<Vec<u8>> {
+        let mut answer = Vec::new();
+        while answer.len() < length {
+            let slice = self.send_even_if_retired(node, "GET", &format!("/slice?of={id},{}", answer.len()), b"")?;
+            ensure!(!slice.is_empty(), "it does not answer as a node does");
+            answer.extend(slice);
+        }
+        Ok(answer)
     }
 
     /// Nothing of an answer is believed, or shown, unless it is the node's own answer to this very request.

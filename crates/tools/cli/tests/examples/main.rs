@@ -47,6 +47,7 @@ mod launcher;
 mod live;
 mod live_edits;
 mod loans;
+mod long_listings;
 mod monitoring;
 mod on_the_path;
 #[cfg(target_os = "linux")]
