@@ -24,8 +24,9 @@ impl Emitter<'_> {
         let read = self.branch(outcome, quote!(Read::Value), Some(name), cases);
         let Some(threshold) = until else { return read };
         let (threshold, name) = (self.owned(threshold), self.variable(name).tokens);
-        let pause = self.pause(operation, self.constants.step(operation.step));
+        let (beginning, pause) = self.wait(operation, self.constants.step(operation.step));
         quote! {
+            #beginning
             let #name = loop {
                 // In a block of its own, so that a value that falls short is not kept through the wait.
                 { #read if #threshold { break #name; } }
@@ -34,10 +35,10 @@ impl Emitter<'_> {
         }
     }
 
-    /// The statement that follows a read which has fallen short.
-    fn pause(&mut self, operation: &Operation, step: TokenStream) -> TokenStream {
+    /// The statement that comes before a wait's first read, and the one that follows a read which has fallen short.
+    fn wait(&mut self, operation: &Operation, step: TokenStream) -> (TokenStream, TokenStream) {
         let Some(Deadline { count, unit, is_wait }) = operation.step.op.deadline() else {
-            return quote!(flow::again(&cx, #step).await;);
+            return (TokenStream::new(), quote!(flow::again(&cx, #step).await;));
         };
         let (count, unit) = (self.owned(count), Literal::i64_unsuffixed(unit.seconds()));
         let most = Literal::i64_unsuffixed(becalm_ir::Duration::MAX_SECONDS);
@@ -46,7 +47,7 @@ impl Emitter<'_> {
         } else {
             quote!((#count) * #unit)
         };
-        quote!(flow::again_within(&cx, #step, #seconds).await;)
+        (quote!(flow::begin_wait(&cx, || Ok(#seconds));), quote!(flow::again_within(&cx, #step, #seconds).await;))
     }
 
     fn late(&mut self, operation: &Operation) -> Option<TokenStream> {
@@ -128,8 +129,8 @@ impl Emitter<'_> {
                 }
             }
         });
-        let (pause, name) = (self.pause(operation, quote!(#step)), self.bind(name, Kind::Place));
-        quote!(let mut #step = #first; let #name = loop { { #body } #pause };)
+        let ((beginning, pause), name) = (self.wait(operation, quote!(#step)), self.bind(name, Kind::Place));
+        quote!(let mut #step = #first; #beginning let #name = loop { { #body } #pause };)
     }
 
     /// An iterator over the set at the end of the path, if there is one, and the statements that must come before it.

@@ -66,6 +66,7 @@ struct Mailbox {
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
     longest_wait: Cell<Option<u32>>,
+    begins_wait: Cell<Option<u32>>,
     other_calls: Cell<OtherCalls>,
     reducer: RefCell<Option<Reducer>>,
     abridger: Cell<Option<Abridger>>,
@@ -99,6 +100,7 @@ impl Cx {
             outcome,
             schedule,
             longest_wait: Cell::new(None),
+            begins_wait: Cell::new(None),
             other_calls,
             reducer,
             abridger,
@@ -173,6 +175,11 @@ impl Cx {
     /// Gives each `Poll` from now on a deadline, so many seconds after the first at its step; or gives it none.
     pub fn waits_at_most(&self, seconds: Option<u32>) {
         self.0.longest_wait.set(seconds);
+    }
+
+    /// Says that the next operation is the first read of such a wait, whose seconds then count from that read's beginning.
+    pub fn begins_wait(&self, seconds: Option<u32>) {
+        self.0.begins_wait.set(seconds);
     }
 
     /// Sets the reducer of the next operation, which reads several keys, and of no other.
@@ -265,6 +272,11 @@ impl Coroutine {
         self.cx.0.longest_wait.get().map(|seconds| Micros::from(seconds) * SECOND)
     }
 
+    /// The same, for the wait at whose first read the flow is.
+    pub(crate) fn wait_begun(&self) -> Option<Micros> {
+        self.cx.0.begins_wait.get().map(|seconds| Micros::from(seconds) * SECOND)
+    }
+
     /// What the flow has said of the call that it is waiting for.
     pub fn other_calls(&self) -> OtherCalls {
         self.cx.0.other_calls.get()
@@ -335,6 +347,7 @@ impl Coroutine {
         self.cx.0.outcome.set(outcome);
         self.cx.0.schedule.take();
         self.cx.0.other_calls.take();
+        self.cx.0.begins_wait.take();
         self.cx.0.reducer.take();
         self.cx.0.abridger.take();
         self.cx.0.provisos.take();

@@ -115,7 +115,7 @@ fn route_again(env: &Env, exchange: &LeaderExchange) -> Option<Work> {
         }
         LeaderRequest::ConfirmIncrement { ref increment, .. } => of_key(&increment.key),
         LeaderRequest::JudgeMerge { ref key, .. } | LeaderRequest::AuditKey { ref key, .. } => of_key(key),
-        LeaderRequest::ListRequests { ref key, .. } => of_key(key),
+        LeaderRequest::ListRequests { ref key, .. } | LeaderRequest::AuditErasure { ref key, .. } => of_key(key),
         LeaderRequest::Confirm(ref take) => of_key(&take.key),
         LeaderRequest::Reconcile { ref correction, .. } => correction.group(env)?,
         LeaderRequest::Watermark { of, .. } => of.group(layout),

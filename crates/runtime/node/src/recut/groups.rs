@@ -15,7 +15,7 @@ use crate::stored::raft::SnapshotMeta;
 use crate::stored::record::{GroupRecord, UndoState};
 use crate::stored::{
     CalendarState, Change, DeadlineLeads, DedupRecord, DedupTable, Entries, Meta, Name, OperationId, Recoveries,
-    Resident, TakeRecords,
+    Resident, SweepProgress, TakeRecords,
 };
 use crate::{Bytes, Micros, Partition, Term};
 
@@ -95,6 +95,9 @@ fn resident(home: &mut Home, lists: &Lists, sources: &[&SourceGroup]) -> Residen
             forced_journals,
             forced_runs: _,
             elapsed: _,
+            sweep: _,
+            // The heir's directory is another, so its search begins at the start.
+            journal_search: _,
         } = &source.resident;
         let journals = journals.sorted().filter(|(id, _)| home.partitions.contains(&id.partition));
         journals.for_each(|(id, journal)| {
@@ -108,6 +111,7 @@ fn resident(home: &mut Home, lists: &Lists, sources: &[&SourceGroup]) -> Residen
     // By the least count, nothing seems older than it is. A group that has not begun to count has no stamps.
     heir.elapsed = sources.iter().map(|it| it.resident.elapsed).filter(|&it| it > 0).min().unwrap_or(0);
     heir.deadline_leads = deadline_leads(&home.partitions, heir.elapsed, sources);
+    heir.sweep = SweepProgress::of_heir(sources.iter().filter_map(|it| it.resident.sweep.as_ref()));
     heir.forced_runs = forced_runs(&home.partitions, sources);
     heir.dedup_records = dedup_table(home, &tables);
     (heir.suspended, heir.suspended_weight) = lists.suspended_at(home.partitions.start);

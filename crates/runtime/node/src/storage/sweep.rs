@@ -1,13 +1,13 @@
 //! A search for data that is due to expire, which goes round and round a run of hashes at an even pace.
 //!
-//! It begins at a random place. So nothing of it is stored, and the replicas of a shard seldom find the same key at once.
+//! A group's sweep goes on from where its last leader had got to. A replica's goes on from where its sure time puts it.
 
 use std::collections::VecDeque;
 
 use super::Disk;
 use super::key::{Hashes, Key, Space};
 use crate::env::Env;
-use crate::stored::Stamp;
+use crate::stored::{Stamp, SweepProgress};
 use crate::{MILLISECOND, Micros, SECOND, Time};
 
 /// A step reads about this much of the store, so a sweep reads no more than 6.6 MB a second.
@@ -70,6 +70,39 @@ impl Sweep {
         Sweep { round: self.round.min(round), shortest_pause: SHORTEST_PAUSE_IN_A_HURRY, ..self }
     }
 
+    /// The same sweep, where it would be if it had kept its pace for this `time`. Each of so many `replicas` is at another
+    /// place, so that they seldom find the same key at once.
+    pub fn after(self, time: Micros, replica_index: usize, replicas: usize) -> Sweep {
+        let (all, round) = (self.hashes.end - self.hashes.start, self.round.max(1));
+        let passed = (u128::from(time % round) * u128::from(all) / u128::from(round)) as u64;
+        Sweep { next_hash: self.hashes.start + (passed + all / replicas as u64 * replica_index as u64) % all, ..self }
+    }
+
+    /// The same sweep, going on from what an earlier one has saved.
+    pub fn resumed(mut self, env: &Env, saved: Option<&SweepProgress>) -> Sweep {
+        let Some(SweepProgress { saved_at, next_hash, marks }) = saved.filter(|it| !it.marks.is_empty()) else {
+            return self;
+        };
+        let gap = env.clocks.shard_time(env.now).since(*saved_at);
+        self.next_hash = next_hash.filter(|it| self.hashes.contains(it)).unwrap_or(self.hashes.start);
+        self.passed = 2 * (self.hashes.end - self.hashes.start);
+        let mark = |&(since, age): &(u64, Micros)| {
+            (self.passed.saturating_sub(since), Time(env.now.0.saturating_sub(age.saturating_add(gap))))
+        };
+        self.marks = marks.iter().map(mark).collect();
+        self
+    }
+
+    pub fn progress(&self, env: &Env) -> SweepProgress {
+        let marks = self.marks.iter().map(|&(passed, time)| (self.passed - passed, env.now.since(time))).collect();
+        SweepProgress { saved_at: env.clocks.shard_time(env.now), next_hash: Some(self.next_hash), marks }
+    }
+
+    /// Whether it has lost so much time, as between leaders, that it goes at its greatest pace.
+    pub fn is_catching_up(&self, now: Time) -> bool {
+        now.since(self.complete_since()) > self.round / 2 * 3
+    }
+
     /// The time since which the sweep has looked at every hash, or else that of its beginning.
     pub fn complete_since(&self) -> Time {
         self.marks[0].1
@@ -97,8 +130,8 @@ impl Sweep {
         let to = self.hashes.end.min(from + disk.hashes_per_search().min(all.div_ceil(FEWEST_STEPS)));
         let (keys, end) = disk.cache.search_hashes(self.space, from..to, BYTES_PER_STEP, is_wanted);
         let share = u128::from(self.round) * u128::from(end - from) / u128::from(all);
-        self.step_at = now + self.shortest_pause.max(share as Micros);
         self.pass(now, end - from);
+        self.step_at = now + self.shortest_pause.max(if self.is_catching_up(now) { 0 } else { share as Micros });
         self.next_hash = if end == self.hashes.end { self.hashes.start } else { end };
         self.left = self.left.map(|left| left.saturating_sub(end - from));
         if self.left == Some(0) {

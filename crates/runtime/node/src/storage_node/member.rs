@@ -133,6 +133,7 @@ impl Member {
         env.notice(format!("no longer leads group {}", self.group.id.index));
         caller.cancel_for_leader(env, &self.group.partitions);
         env.end_calls(&self.group.partitions);
+        env.clocks.end_term(self.group.id.index);
     }
 
     /// Makes one Raft entry of all that has built up.

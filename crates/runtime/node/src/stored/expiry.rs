@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key::{Key, Space, assemble, hash_of};
 use crate::bytes::{encode, put, try_decode, undecodable};
-use crate::{Bytes, FencingToken, Micros, RoleId, SECOND, StepId, TableId};
+use crate::{Bytes, FencingToken, Micros, RoleId, SECOND, StepId, TableId, Time};
 
 /// What a lifetime is of. A data folder names its guards by this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub enum Marker {
     /// may have acknowledged facts of it since. So no audit acts on it.
     ErasedInNamedStates([u8; 8]),
     /// A role's key is gone from every state that is or becomes erasable. So is every answer at it, but for that of the request
-    /// that erased it, whose name has this digest.
+    /// that erased it, whose name has this digest. Since format 27 this only spares the answer of a later eraser.
     Erased([u8; 8]),
     /// A lattice's open key has expired. These are the hash and the name of its tombstone.
     Expired([u8; 4], [u8; 8]),
@@ -87,7 +87,12 @@ pub enum Marker {
     Expiring(FencingToken),
     /// A [`Marker::ErasedInNamedStates`] of which an operator has accepted that it reaches no further state.
     ErasedAndSpared([u8; 8]),
+    /// A [`Marker::Erased`], with the time of its shard's clocks in seconds since 1970.
+    ErasedAt([u8; 8], u64),
 }
+
+/// An erasure that seems to be further in the future has an unknown age.
+const MOST_SECONDS_AHEAD: u64 = 60;
 
 impl Marker {
     /// The token of the fence under which the key is to expire, if it is.
@@ -97,11 +102,19 @@ impl Marker {
 
     /// The digest of the answer that this spares, if it is an erasure.
     pub fn eraser(self) -> Option<[u8; 8]> {
-        if let Marker::Erased(digest) | Marker::ErasedInNamedStates(digest) | Marker::ErasedAndSpared(digest) = self {
+        use Marker::{Erased, ErasedAndSpared, ErasedAt, ErasedInNamedStates};
+        if let Erased(digest) | ErasedAt(digest, _) | ErasedInNamedStates(digest) | ErasedAndSpared(digest) = self {
             Some(digest)
         } else {
             None
         }
+    }
+
+    /// How long ago this erasure was, unless it has no time or the clocks have gone back since.
+    pub fn age(self, now: Time) -> Option<Micros> {
+        let Marker::ErasedAt(_, seconds) = self else { return None };
+        // The replicas' clocks differ a little.
+        (seconds <= now.0 / SECOND + MOST_SECONDS_AHEAD).then(|| now.since(Time(seconds * SECOND)))
     }
 
     /// The marker of the expiry that has left this tombstone.
@@ -112,6 +125,30 @@ impl Marker {
     pub fn tombstone(self) -> Option<Key> {
         let Marker::Expired(hash, name) = self else { return None };
         Some(assemble(Space::Lattice, u32::from_be_bytes(hash), 0, &name))
+    }
+}
+
+/// How far a group's [sweep](crate::storage::Sweep) had got when its leader last saved that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SweepProgress {
+    /// The time of the shard's clocks.
+    pub saved_at: Time,
+    /// An heir has none.
+    pub next_hash: Option<u64>,
+    /// For some earlier moments, how many hashes the sweep had looked at since each, and its age. The first is a round ago, or
+    /// the beginning.
+    pub marks: Vec<(u64, Micros)>,
+}
+
+impl SweepProgress {
+    /// An heir's hashes are not those of any one source, so it owes a whole round from the earliest of their times.
+    pub fn of_heir<'a>(sources: impl Iterator<Item = &'a SweepProgress>) -> Option<SweepProgress> {
+        let complete_since = |it: &SweepProgress| Some(Time(it.saved_at.0.saturating_sub(it.marks.first()?.1)));
+        Some(SweepProgress {
+            saved_at: sources.filter_map(complete_since).min()?,
+            next_hash: None,
+            marks: vec![(0, 0)],
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::journals::Journals;
-use super::{DedupTable, OperationId, Senders, Watermark};
+use super::{DedupTable, OperationId, Senders, SweepProgress, Watermark};
 use crate::bytes::{decode_all, encode, put, undecodable};
 use crate::prefetch::GROUP;
 use crate::{Partition, Term, WorkflowId};
@@ -51,6 +51,9 @@ pub enum Change<'a> {
     Waits(CalendarState),
     Deadlines(CalendarState),
     DeadlineLead(Partition, crate::Micros),
+    /// See [`Resident::sweep`] and [`Resident::journal_search`].
+    Sweep(SweepProgress),
+    JournalSearch(u64),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -82,6 +85,10 @@ pub struct Resident {
     pub forced_runs: BTreeMap<Partition, Recoveries>,
     /// The time that has surely passed while the group had a leader and a lifetime. It is 0 if it has never had both.
     pub elapsed: crate::Micros,
+    /// Where the next leader goes on with the sweep for what is due or erased.
+    pub sweep: Option<SweepProgress>,
+    /// The position in the directory of suspended workflows from which the next leader looks for erased bytes.
+    pub journal_search: u64,
 }
 
 /// See [`Resident::deadline_leads`].
@@ -189,6 +196,8 @@ impl Resident {
             Change::Deadlines(state) => self.deadlines = state,
             Change::DeadlineLead(first, lead) => _ = self.deadline_leads.0.insert(first, lead),
             Change::Elapsed(elapsed) => self.elapsed = elapsed,
+            Change::Sweep(progress) => self.sweep = Some(progress),
+            Change::JournalSearch(position) => self.journal_search = position,
             Change::Forced(term) => {
                 self.forced_runs.values_mut().for_each(|run| run.last = term);
                 (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term));
@@ -230,6 +239,10 @@ impl Resident {
             put(&mut out, &Change::Deadlines(self.deadlines));
         }
         self.deadline_leads.0.iter().for_each(|(&first, &lead)| put(&mut out, &Change::DeadlineLead(first, lead)));
+        self.sweep.iter().for_each(|progress| put(&mut out, &Change::Sweep(progress.clone())));
+        if self.journal_search > 0 {
+            put(&mut out, &Change::JournalSearch(self.journal_search));
+        }
         out.extend(dedup_changes);
         out
     }

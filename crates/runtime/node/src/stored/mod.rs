@@ -31,7 +31,7 @@ mod value;
 pub use answer::Answer;
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
-pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp};
+pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp, SweepProgress};
 pub use group::{CalendarState, Change, DeadlineLeads, Recoveries, Resident, Unused};
 pub use names::{Checklist, Counter, DedupRecord, Findings, Name, Pairing, Reconciliation, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};

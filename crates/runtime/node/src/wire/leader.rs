@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::stored::journal::SecretDigest;
 use crate::stored::{OperationId, Sender, Senders};
 use crate::{
-    Bytes, Correction, Increment, Op, OpenTake, OperationNumber, Partition, RoleId, StepId, TableId, TierId, Time,
-    Version, WorkflowNumber,
+    Bytes, Correction, Increment, Micros, Op, OpenTake, OperationNumber, Partition, RoleId, StepId, TableId, TierId,
+    Time, Version, WorkflowNumber,
 };
 
 /// The indexes of a group of the sender's shard, and of one of the receiver's.
@@ -63,6 +63,8 @@ pub enum LeaderRequest {
     ListVerdicts { hashes: Range<u64>, with_seals: bool },
     /// Asks for the answers and the workflows at a role's key, from a hash on. Gives what [`super::Lookup::Requests`] does.
     ListRequests { role: RoleId, key: Bytes, from: u64 },
+    /// Gives `Expired` if the key may have been erased for this long, and otherwise `Done`.
+    AuditErasure { table: TableId, key: Bytes, span: Micros },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

@@ -174,8 +174,8 @@ fn backdate_erasures(cluster: &mut Cluster) {
     for node in FLOWS {
         let mut data = cluster.data(node);
         let is_marker = |key: &[u8]| key[0] == GROUPS && key[5..].starts_with(&MARKER);
-        let erasures = data.store.iter_mut().filter(|(key, value)| is_marker(key) && value.len() == 9);
-        assert_ne!(erasures.map(|(_, value)| value[0] = ERASED_IN_NAMED_STATES).count(), 0);
+        let erasures = data.store.iter_mut().filter(|(key, value)| is_marker(key) && value.len() >= 9);
+        assert_ne!(erasures.map(|(_, value)| *value = [&[ERASED_IN_NAMED_STATES], &value[1..9]].concat()).count(), 0);
         cluster.restart_with(node, data);
     }
 }

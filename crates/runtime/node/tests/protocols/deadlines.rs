@@ -2,9 +2,9 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, FLOWS, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::early_answers::{restart, scripted};
-use crate::scripts::STOCK;
+use crate::scripts::{self, STOCK};
 
 fn held(cluster: &mut Cluster) -> u64 {
     cluster.history.clear();
@@ -96,4 +96,64 @@ fn a_deadline_stays_when_its_group_merges_with_one_that_has_counted_less() {
         cluster.wait(15 * SECOND);
         assert_eq!(held(&mut cluster), 0);
     }
+}
+
+#[test]
+fn a_wait_counts_from_its_beginning_though_its_first_read_outlasts_an_outage_and_a_leader() {
+    let mut cluster = scripted(|_| {});
+    cluster.cut_off.extend(SETS);
+    assert_eq!(cluster.ask("run k 0 tedC"), "early");
+    let began = cluster.now;
+    cluster.wait(200 * SECOND);
+    restart(&mut cluster);
+    cluster.wait(200 * SECOND);
+    cluster.cut_off.clear();
+    cluster.wait(began + 600 * SECOND - cluster.now);
+    assert_eq!(held(&mut cluster), 1);
+    cluster.wait(15 * SECOND);
+    assert_eq!(held(&mut cluster), 0);
+}
+
+#[test]
+fn a_wait_ends_though_no_leader_lasts_for_three_seconds() {
+    let mut cluster = reserved();
+    cluster.wait(590 * SECOND);
+    for _ in 0..30 {
+        restart(&mut cluster);
+        cluster.wait(SECOND);
+    }
+    assert_eq!(held(&mut cluster), 0);
+}
+
+/// A shard of five that is led by a replica with a new disk, if killing a peer after so many packets leaves it unable to catch up.
+fn led_by_a_new_disk(packets: usize) -> Option<Cluster> {
+    let (replicas @ [new, .., dead], roles) = ([3, 4, 5, 10, 11], scripts::ROLES.each_ref().map(Some));
+    let mut cluster = Cluster::with_shards(1, vec![vec![SETS.into()], vec![replicas.into()], vec![UNITS.into()]]);
+    [cluster.edited_sets, cluster.edited, cluster.edited_units] = roles;
+    cluster.edited_gateway = Some(&scripts::GATEWAY);
+    (0..=dead).for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    cluster.history.clear();
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|it| it.history.iter().filter(|packet| packet.1 == new).count() >= packets);
+    cluster.kill(dead);
+    for _ in 0..10 {
+        cluster.wait(5 * SECOND);
+        let leader = replicas[..4].iter().copied().find(|&node| cluster.status(node).leader)?;
+        if leader == new {
+            return (!cluster.status(new).ready).then_some(cluster);
+        }
+        cluster.start(leader);
+    }
+    None
+}
+
+#[test]
+fn a_wait_ends_under_a_leader_whose_new_disk_cannot_catch_up() {
+    let mut cluster = (0..100).step_by(2).find_map(led_by_a_new_disk).expect("a kill falls within the catch-up");
+    cluster.ask("restock u");
+    assert_eq!(cluster.ask("run k 0 tedC"), "early");
+    cluster.wait(607 * SECOND);
+    assert!(cluster.status(FLOWS[0]).leader && !cluster.status(FLOWS[0]).ready);
+    assert_eq!(held(&mut cluster), 0);
 }

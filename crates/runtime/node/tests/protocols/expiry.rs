@@ -398,8 +398,11 @@ fn a_sealed_key_expires_although_its_deciding_role_has_no_workflow_any_more() {
 fn an_attempt_whose_replies_are_lost_until_its_answer_has_expired_is_not_told_that_it_stored_nothing() {
     static BRIEF: Schema =
         Schema { lifetimes: &[Lifetime { seconds: |_| 1, ..lifetime(Expiring::Answers(0), 1) }], ..SCHEMA };
-    static ROLES: [Program; 3] =
-        [scripts::ROLES[0], Program { schema: &BRIEF, ..scripts::ROLES[1] }, scripts::ROLES[2]];
+    static ROLES: [Program; 3] = [
+        Program { ..scripts::ROLES[0] },
+        Program { schema: &BRIEF, ..scripts::ROLES[1] },
+        Program { ..scripts::ROLES[2] },
+    ];
     let cluster = &mut cluster_of(&ROLES);
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.ask("run other 1 f"), ":folded <1>");

@@ -88,6 +88,7 @@ fn follow(cx: Cx, event: &[u8]) -> Flow {
             let answer_with_decision = matches!(letter, 'E' | 'D');
             cx.schedule(Schedule { fence_at_once: letter == 's', answer_with_decision, ..Schedule::default() });
             cx.waits_at_most((letter == 'd').then_some(600));
+            cx.begins_wait((letter == 'd').then_some(600));
             let mut outcome = cx.perform(step, op.clone()).await;
             while matches!(&outcome, Outcome::Facts(facts) if facts[0].is_empty()) {
                 cx.perform(step, Op::Poll).await;

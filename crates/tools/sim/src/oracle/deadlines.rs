@@ -18,7 +18,8 @@ pub fn check(
     late: &Performed,
 ) -> Result<(), Violation> {
     let duration = event.longest_wait().map_or(0, |it| it.as_micros() as Micros).min(LONGEST_DEADLINE);
-    let reads = || workflow.reads.iter().filter(|read| read.step == late.step && read.ended < late.began);
+    let reads = || workflow.reads.iter().filter(|read| read.step == late.step && read.began < late.began);
+    // A wait begins with its first read, even if that is never answered.
     let began = judge.timeline.times[reads().map(|read| read.began).min().unwrap_or(late.began)];
     let is_overdue = |read: &&Performed| {
         let passed = judge.timeline.times[read.began] - began;
@@ -27,7 +28,11 @@ pub fn check(
     let falls_short = |outcome: &Outcome| {
         judge.outcome(action, outcome).is_some_and(|it| event.clone().resume(it) == Resumed::NotYet)
     };
-    let is_late = reads().filter(is_overdue).filter_map(|read| read.outcome).any(falls_short);
+    let is_late = reads()
+        .filter(|read| read.ended < late.began)
+        .filter(is_overdue)
+        .filter_map(|read| read.outcome)
+        .any(falls_short);
     require!(is_late, "a wait is late only if its data has not come by its deadline", "{late:?}");
     Ok(())
 }

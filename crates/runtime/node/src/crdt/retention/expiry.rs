@@ -37,6 +37,12 @@ impl Expiry {
         Expiry { tables, sweep: shortest.map(|it| Sweep::new(env, Space::Lattice, disk.keys.hashes(), it)) }
     }
 
+    /// Puts the sweep about where it was before the restart, once the sure time has been recovered.
+    pub fn resume_sweep(&mut self, env: &Env, disk: &Disk) {
+        let (shard, index) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
+        self.sweep = self.sweep.take().map(|it| it.after(disk.sure_time, index, env.replicas(shard).len()));
+    }
+
     /// Takes the durations that are now in force.
     pub fn follow_lifetimes(&mut self, env: &Env) {
         self.tables.iter_mut().for_each(|(table, lifetimes)| *lifetimes = lifetimes_of(env, *table));

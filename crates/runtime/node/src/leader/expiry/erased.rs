@@ -7,7 +7,7 @@ use crate::leader::workflow::was_sealed;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::key::Key;
 use crate::stored::{Marker, Name};
-use crate::{Bytes, Facts, Outcome, RoleId, TableId, TableKind};
+use crate::{Bytes, Facts, Micros, Outcome, RoleId, SECOND, TableId, TableKind};
 
 impl Context<'_> {
     /// The answer that is stored under `eraser` is spared. If another request has erased the key first, that takes a marker of
@@ -15,17 +15,28 @@ impl Context<'_> {
     pub fn erase_answers(&mut self, role: RoleId, key: &[u8], eraser: &Key, has_answered: bool) {
         self.elapsed.begin(self.proposer);
         if self.erasure_of(role, key).is_none() {
-            self.put_marker(&Name::Erased(role, key).key(self.disk, 0), self.erasure_by(eraser));
+            self.put_erasure(role, key, self.digest_of(eraser));
         } else if !has_answered {
-            self.put_marker(eraser, self.erasure_by(eraser));
+            self.put_marker(eraser, Marker::Erased(self.digest_of(eraser)));
         }
+    }
+
+    fn put_erasure(&mut self, role: RoleId, key: &[u8], eraser: [u8; 8]) {
+        let seconds = self.env.clocks.shard_time(self.env.now).0 / SECOND;
+        self.put_marker(&Name::Erased(role, key).key(self.disk, 0), Marker::ErasedAt(eraser, seconds));
+    }
+
+    /// Whether the key may have been erased for this long. Elapsed time cannot tell, since it may have stood still.
+    pub fn may_be_erased_for(&self, role: RoleId, key: &[u8], span: Micros) -> bool {
+        let now = || self.env.clocks.shard_time(self.env.now);
+        self.erasure_of(role, key).is_some_and(|erasure| erasure.age(now()).is_none_or(|age| age >= span))
     }
 
     /// Has an erasure of an earlier release reach every state that is or becomes erasable.
     pub fn widen_erasure(&mut self, role: RoleId, key: &[u8]) {
         if let Some(Marker::ErasedInNamedStates(eraser) | Marker::ErasedAndSpared(eraser)) = self.erasure_of(role, key)
         {
-            self.put_marker(&Name::Erased(role, key).key(self.disk, 0), Marker::Erased(eraser));
+            self.put_erasure(role, key, eraser);
         }
     }
 
@@ -50,7 +61,7 @@ impl Context<'_> {
         let marker = |role| Name::marker_of(self.disk.keys, &Name::Erased(role, key).key(self.disk, 0));
         let stored =
             self.env.eraser_of(table).and_then(|role| decode_if_any(&self.disk.cache.get_uncached(&marker(role))));
-        matches!(stored, Some(Marker::Erased(_))) && !planted(Bug::ErasureSparesOrderedValues)
+        matches!(stored, Some(Marker::Erased(_) | Marker::ErasedAt(..))) && !planted(Bug::ErasureSparesOrderedValues)
     }
 
     pub fn erasure_of(&self, role: RoleId, key: &[u8]) -> Option<Marker> {
@@ -84,14 +95,14 @@ impl Context<'_> {
         matches!(self.marker(&decision_of(self, &(table, key.clone()))), Some(Marker::Gone | Marker::Expired(..)))
     }
 
-    fn erasure_by(&self, name: &Key) -> Marker {
+    fn digest_of(&self, name: &Key) -> [u8; 8] {
         let digest = self.disk.keys.name_digest(name);
-        Marker::Erased(std::array::from_fn(|at| digest[at]))
+        std::array::from_fn(|at| digest[at])
     }
 
     /// Whether the answer with this name is gone, if its `once` is at this role.
     pub(super) fn is_erased_at(&self, role: RoleId, name: &Key) -> bool {
-        let spares_it = |marker: Marker| marker.eraser() == self.erasure_by(name).eraser();
+        let spares_it = |marker: Marker| marker.eraser() == Some(self.digest_of(name));
         self.erasure_of(role, Name::request_of(name).key).is_some_and(|it| !spares_it(it))
             && !self.marker(name).is_some_and(spares_it)
     }

@@ -30,9 +30,13 @@ impl Context<'_> {
         }
     }
 
+    /// The group's elapsed time may stand still, so an old erasure ends the copy whatever that says.
     pub(super) fn lifetime_of_sealed_value(&self, table: TableId, key: &[u8]) -> Micros {
         let erasures = self.env.lifetimes.erasures().filter(|&(role, _)| self.erasure_of(role, key).is_some());
-        let limits = erasures.map(|(_, within)| within / SHARES_OF_THE_TIME);
-        limits.chain(self.env.lifespans.of(table).map(|it| it.shortest)).fold(KEPT_FOR, Micros::min)
+        let limit = |(role, within)| {
+            let share = within / SHARES_OF_THE_TIME;
+            if self.may_be_erased_for(role, key, share) { 0 } else { share }
+        };
+        erasures.map(limit).chain(self.env.lifespans.of(table).map(|it| it.shortest)).fold(KEPT_FOR, Micros::min)
     }
 }

@@ -3,7 +3,7 @@
 use super::old_erasures::OldErasures;
 use crate::bytes::{decode, encode, try_decode};
 use crate::clocks::Ageing;
-use crate::consensus::Group;
+use crate::consensus::{Change, Group};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::counters::{Counters, DROPPED_OUTCOME, is_key_of_outcome_gone};
@@ -15,9 +15,14 @@ use crate::{Expiring, Micros, Status, StepId, TableKind, Time};
 
 /// A group with no lifetime makes one round when its leader has lasted this long, for the outcomes that earlier ones stored.
 const OUTCOMES_SWEPT_AFTER: Micros = 600 * crate::SECOND;
+/// The sweep's progress is logged at most this often.
+const SAVE_EVERY: Micros = crate::SECOND / 2;
 
 pub struct GroupSweep {
     sweep: Option<Sweep>,
+    /// Whether the sweep has taken a step since its progress was logged, and when that may next be.
+    is_unsaved: bool,
+    save_at: Time,
     /// When a round is due for the outcomes of folds, unless one is under way.
     outcomes_at: Time,
     old_erasures: Option<OldErasures>,
@@ -33,11 +38,12 @@ impl GroupSweep {
     /// A group that has lost its last lifetime may still have the answers of a retired request.
     pub fn new(cx: &mut Context, group: &Group) -> GroupSweep {
         let hashes = hashes(&group.partitions);
+        let saved = group.resident.sweep.as_ref();
         let sweep = match cx.elapsed.shortest_lifetime {
-            Some(lifetime) if let Some(within) = erased_within(cx.env) => {
-                Some(Sweep::new(cx.env, Space::Group, hashes, lifetime).with_deadline(within / 4))
-            }
-            Some(lifetime) => Some(Sweep::new(cx.env, Space::Group, hashes, lifetime)),
+            Some(lifetime) if let Some(within) = erased_within(cx.env) => Some(
+                Sweep::new(cx.env, Space::Group, hashes, lifetime).with_deadline(within / 4).resumed(cx.env, saved),
+            ),
+            Some(lifetime) => Some(Sweep::new(cx.env, Space::Group, hashes, lifetime).resumed(cx.env, saved)),
             None => cx.elapsed.has_begun().then(|| Sweep::one_round(cx.env, Space::Group, hashes)),
         };
         let has_folds = cx
@@ -46,7 +52,8 @@ impl GroupSweep {
             .iter()
             .any(|it| it.kind == TableKind::Ordered && cx.env.config.layout.hosts(group.id.shard, it.role));
         let outcomes_at = if has_folds { cx.env.now + OUTCOMES_SWEPT_AFTER } else { Time::MAX };
-        GroupSweep { sweep, outcomes_at, old_erasures: OldErasures::search(cx.env, group) }
+        let old_erasures = OldErasures::search(cx.env, group);
+        GroupSweep { sweep, is_unsaved: false, save_at: cx.env.now, outcomes_at, old_erasures }
     }
 
     /// Reports a sweep that is so far behind that a purge may not follow it in time.
@@ -78,10 +85,27 @@ impl GroupSweep {
             self.sweep = Some(Sweep::one_round(cx.env, Space::Group, hashes(&counters.partitions)));
             self.outcomes_at = Time::MAX;
         }
+        self.take_step(cx, counters, is_untold);
+        self.save(cx);
+    }
+
+    /// The progress needs no entry of its own unless the sweep is behind, since the elapsed time is logged often enough.
+    fn save(&mut self, cx: &mut Context) {
+        if let Some(sweep) = self.sweep.as_ref().filter(|_| self.is_unsaved && cx.env.now >= self.save_at)
+            && (!cx.proposer.is_idle() || sweep.is_catching_up(cx.env.now))
+        {
+            (self.is_unsaved, self.save_at) = (false, cx.env.now + SAVE_EVERY);
+            cx.proposer.change(&Change::Sweep(sweep.progress(cx.env)));
+        }
+    }
+
+    fn take_step(&mut self, cx: &mut Context, counters: &mut Counters, is_untold: impl Fn(&Key) -> bool) {
         let Some(sweep) = self.sweep.as_mut().filter(|sweep| cx.env.now >= sweep.step_at) else { return };
         if cx.env.held.is_some() || !cx.proposer.has_room() {
             return sweep.put_off(cx.env.now);
         }
+        // A group with no lifetime makes single rounds, which only free space.
+        self.is_unsaved = cx.elapsed.shortest_lifetime.is_some();
         let now = cx.elapsed.now(cx.env);
         let is_wanted = |key: &[u8], _, value: &[u8]| ageing_of(cx, now, key, value) != Ageing::Young;
         for key in sweep.step(cx.env.now, cx.disk, is_wanted).into_iter().filter(|key| !is_untold(key)) {

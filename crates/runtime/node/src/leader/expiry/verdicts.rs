@@ -19,6 +19,10 @@ impl Context<'_> {
     pub fn answer_audit(&self, request: LeaderRequest) -> Outcome {
         match request {
             LeaderRequest::ListVerdicts { hashes, with_seals } => self.list_verdicts(hashes, with_seals),
+            LeaderRequest::AuditErasure { table, key, span } => {
+                let is_old = |role| self.is_key_erased(table, &key) && self.may_be_erased_for(role, &key, span);
+                if self.env.eraser_of(table).is_some_and(is_old) { Outcome::Expired } else { Outcome::Done }
+            }
             LeaderRequest::AuditKey { table, key } if self.is_key_erased(table, &key) => Outcome::Expired,
             LeaderRequest::AuditKey { table, key } if self.has_expired(table, &key) => Outcome::Late,
             LeaderRequest::AuditKey { table, key } => {
@@ -41,7 +45,7 @@ impl Context<'_> {
             _ if value.is_empty() => false,
             Some((_, [Name::SEALED, ..])) => with_seals,
             Some((_, [Name::MARKER, ..])) => match decode(value) {
-                Marker::Erased(_) => true,
+                Marker::Erased(_) | Marker::ErasedAt(..) => true,
                 Marker::Sealed | Marker::Expired(..) | Marker::Expiring(_) => with_seals,
                 Marker::Gone | Marker::Condemned(_) | Marker::ErasedInNamedStates(_) | Marker::ErasedAndSpared(_) => {
                     false

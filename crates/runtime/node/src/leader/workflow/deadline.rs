@@ -1,6 +1,6 @@
 //! Waits that have a deadline.
 //!
-//! 1. The deadline is logged when a read first falls short. It is a reading of the group's elapsed time, which is never fast.
+//! 1. The deadline is logged when the first read begins, however long that takes. It is a reading of the group's elapsed time, which is never fast.
 //! 2. The wait is late only if a read that began after the deadline falls short, so whatever was acknowledged in time wins.
 //! 3. The flow's next read is then not made, and has the outcome `Late`. That is all that a replay needs.
 
@@ -41,7 +41,14 @@ impl Workflow {
     }
 
     /// Notes that the flow asks for a read, and returns whether that must end as `Late` instead of being made.
-    pub(super) fn note_read(&mut self, cx: &Context, shared: &SchedulerState, step: StepId) -> bool {
+    pub(super) fn note_read(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId) -> bool {
+        if let Body::Flow(flow) = &self.body
+            && let Some(duration) = flow.wait_begun()
+        {
+            self.set_deadline(cx, shared, step, duration);
+            // This has the time logged while the read waits.
+            self.next_deadline_check(cx, shared, step);
+        }
         let is_late = self.lateness == Lateness::Late;
         self.lateness =
             if !is_late && self.is_overdue(cx, shared, step) { Lateness::Overdue } else { Lateness::InTime };
@@ -57,6 +64,12 @@ impl Workflow {
             self.lateness = Lateness::Late;
             return true;
         }
+        self.set_deadline(cx, shared, step, duration);
+        false
+    }
+
+    /// Logs the deadline of a wait that begins now, unless it has an earlier one.
+    fn set_deadline(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, duration: Micros) {
         let duration = duration.min(cx.env.config.tuning.longest_deadline) + MOST_OVERCOUNTED;
         cx.elapsed.begin(cx.proposer);
         let latest = cx.elapsed.now(cx.env) + if planted(Bug::LateAtOnce) { 0 } else { duration };
@@ -68,7 +81,6 @@ impl Workflow {
             self.log(cx, shared, &encode(&JournalEntry::Deadline(step, latest)));
             self.obligations.deadline = Some((step, latest));
         }
-        false
     }
 
     /// When a workflow that watches a key at this step should next see whether its deadline has passed.

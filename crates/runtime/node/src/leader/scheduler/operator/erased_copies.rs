@@ -2,13 +2,16 @@
 //!
 //! A journal has its request, and all that it has read. It cannot be replayed without those, so they stay until the workflow
 //! ends. The leader goes round its lasting workflows, and asks the deciding groups whether any key that one has seen is erased.
+//!
+//! An erasure has its time, so every leader names the same workflows. Each begins at once, where the last one had got to, or
+//! at a workflow which that one had named.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bytes::decode_all;
 use crate::caller::{Owner, Work};
-use crate::consensus::Resident;
 use crate::consensus::journal::JournalEntry;
+use crate::consensus::{Change, Resident};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::scheduler::{Scheduler, name_of};
@@ -21,17 +24,23 @@ const ROUNDS_IN_THE_TIME: u64 = 16;
 const BETWEEN_STEPS: Micros = 2 * MILLISECOND;
 /// How much of the directory of suspended workflows is read at a time.
 const PAGE_BYTES: usize = 4 << 10;
+const SAVE_EVERY: Micros = SECOND / 2;
 
 pub struct ErasedCopies {
     /// The next step of the round. That is never while a question is in flight, or if nothing can be erased.
     step_at: Time,
     is_in_a_round: bool,
     unexamined: Vec<WorkflowId>,
+    /// The position of the page that those are from, and that of the next. Between rounds, `page` is where the next begins.
+    page: u64,
     next_page: Option<u64>,
-    /// The workflows that were in memory when the last round began. Nearly all end before the next.
-    in_memory: BTreeSet<WorkflowId>,
-    /// When each workflow was first found to have erased bytes.
-    found: BTreeMap<WorkflowId, Time>,
+    /// The position that the next leader would begin at, and when another may be logged.
+    saved_page: u64,
+    save_at: Time,
+    /// The workflows that were in memory when this leader's last round began. Nearly all end before the next.
+    in_memory: Option<BTreeSet<WorkflowId>>,
+    /// The workflows whose erased bytes are overdue, each with the page at which it was found.
+    found: BTreeMap<WorkflowId, u64>,
     /// When those that have ended are next taken out of `found`.
     prune_at: Time,
 }
@@ -45,15 +54,17 @@ fn next_round(env: &Env) -> Time {
 }
 
 impl ErasedCopies {
-    pub fn new(env: &Env) -> ErasedCopies {
-        let (is_in_a_round, unexamined, next_page, in_memory, found) = Default::default();
+    pub fn new(env: &Env, resident: &Resident) -> ErasedCopies {
         ErasedCopies {
-            step_at: next_round(env),
-            is_in_a_round,
-            unexamined,
-            next_page,
-            in_memory,
-            found,
+            step_at: within(env).map_or(Time::MAX, |_| env.now),
+            is_in_a_round: false,
+            unexamined: Vec::new(),
+            page: resident.journal_search,
+            next_page: None,
+            saved_page: resident.journal_search,
+            save_at: env.now,
+            in_memory: None,
+            found: BTreeMap::new(),
             prune_at: Time::MAX,
         }
     }
@@ -62,19 +73,26 @@ impl ErasedCopies {
         self.step_at.min(self.prune_at)
     }
 
-    /// Names a workflow while a purge can still follow its end in time.
-    pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
-        let overdue =
-            self.found.iter().filter(|&(_, &at)| within(env).is_some_and(|within| now.since(at) > within / 2));
-        status.overdue_copies.extend(overdue.map(|(id, _)| format!("the journal of workflow {}", id.number.0)));
+    pub fn describe(&self, status: &mut Status) {
+        status.overdue_copies.extend(self.found.keys().map(|id| format!("the journal of workflow {}", id.number.0)));
     }
 
     /// Handles the groups' answers about the keys that a workflow has seen.
     pub fn answered(&mut self, now: Time, id: WorkflowId, outcome: Outcome) {
         self.step_at = now + BETWEEN_STEPS;
-        if outcome == Outcome::Expired && self.found.len() < MAX_REPORTED {
-            self.found.entry(id).or_insert(now);
+        if outcome == Outcome::Expired && (self.found.len() < MAX_REPORTED || self.found.contains_key(&id)) {
+            self.found.insert(id, self.page);
             self.prune_at = self.prune_at.min(now + SECOND);
+        }
+    }
+
+    /// Goes on to this page, and logs that unless the next leader should begin at a workflow that has been named.
+    fn turn_to(&mut self, cx: &mut Context, page: u64) {
+        self.page = page;
+        let page = self.found.values().copied().min().unwrap_or(page);
+        if page != self.saved_page && (cx.env.now >= self.save_at || !self.is_in_a_round || !self.found.is_empty()) {
+            (self.saved_page, self.save_at) = (page, cx.env.now + SAVE_EVERY);
+            cx.proposer.change(&Change::JournalSearch(page));
         }
     }
 }
@@ -93,16 +111,19 @@ impl Scheduler {
         copies.step_at = now + BETWEEN_STEPS;
         if !std::mem::replace(&mut copies.is_in_a_round, true) {
             let in_memory = BTreeSet::from_iter(self.running.keys().copied());
-            copies.unexamined = copies.in_memory.intersection(&in_memory).copied().collect();
-            (copies.in_memory, copies.next_page) = (in_memory, Some(0));
+            copies.unexamined =
+                copies.in_memory.as_ref().unwrap_or(&in_memory).intersection(&in_memory).copied().collect();
+            (copies.in_memory, copies.next_page) = (Some(in_memory), Some(copies.page));
         } else if let Some(id) = copies.unexamined.pop() {
             let (_, work) = metered(|| self.search_journal(cx, id, resident));
             cx.run_queue.charge(cx.env, work);
         } else if let Some(from) = copies.next_page {
             let (page, next_page) = suspended.list(cx, from, PAGE_BYTES);
             (copies.unexamined, copies.next_page) = (page.into_iter().map(|(_, id)| id).collect(), next_page);
+            copies.turn_to(cx, from);
         } else {
             (copies.is_in_a_round, copies.step_at) = (false, next_round(cx.env));
+            copies.turn_to(cx, 0);
         }
     }
 
@@ -115,14 +136,17 @@ impl Scheduler {
         };
         let mut entries = decode_all(journal);
         let JournalEntry::Admitted(admission) = entries.next()? else { return None };
-        if cx.is_erased(&name_of(cx, &admission)) {
+        // A workflow is named while a purge can still follow its end in time.
+        let (name, span) = (name_of(cx, &admission), within(cx.env)? / 2);
+        let role = cx.env.lifetimes.role_of_once(admission.step);
+        if cx.is_erased(&name) && role.is_some_and(|role| cx.may_be_erased_for(role, &admission.key, span)) {
             self.erased_copies.answered(cx.env.now, id, Outcome::Expired);
             return Some(());
         }
         let body = self.body(cx, &admission).unwrap_or(Body::Missing);
         let question = |(table, key): (_, crate::Bytes)| {
             let group = cx.env.config.layout.group_of(cx.env.eraser_of(table)?, &key);
-            Some((group, LeaderRequest::AuditKey { table, key }))
+            Some((group, LeaderRequest::AuditErasure { table, key, span }))
         };
         let questions =
             Vec::from_iter(body.replay(cx.env, id, entries)?.erasable_keys.into_iter().filter_map(question));

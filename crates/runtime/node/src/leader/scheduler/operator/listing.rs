@@ -9,16 +9,16 @@ use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::suspended::MAX_REPORTED;
 use crate::{
-    FencingToken, LastingEffect, Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowNumber, WorkflowPage,
-    WorkflowSummary, metered,
+    FencingToken, Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowNumber, WorkflowPage, WorkflowSummary,
+    metered,
 };
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
 const LACK_SHOWN_FOR: Micros = 5 * SECOND;
 /// About what a suspended workflow has in the group's first partition: its entry in the directory, and its reminder.
 const BYTES_PER_LISTED: usize = 50;
-/// A page ends once its workflows' effects and holds take so much. Clients choose their keys, and a page is sent whole.
-const EFFECT_BYTES_PER_PAGE: usize = 1 << 20;
+/// A page ends once its workflows take so much, since clients choose their keys. As JSON it may be several times longer.
+const BYTES_PER_PAGE: usize = 512 << 10;
 
 impl Scheduler {
     pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
@@ -41,7 +41,7 @@ impl Scheduler {
         let stuck_calls =
             troubled.into_values().filter(|it| it.waits_for == WaitsFor::Call).filter_map(|it| it.stuck_call);
         status.stuck_calls.extend(stuck_calls);
-        self.erased_copies.describe(env, now, status);
+        self.erased_copies.describe(status);
         status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);
         status.errored.truncate(MAX_REPORTED);
@@ -64,7 +64,7 @@ impl Scheduler {
             let (mut workflows, mut work, mut bytes, mut last) = (Vec::new(), 0, 0, None);
             for (position, id) in found {
                 // Each is replayed, so a page is cut short like any other work. It can end only between positions.
-                let is_full = work > cx.env.config.tuning.work_per_iteration || bytes > EFFECT_BYTES_PER_PAGE;
+                let is_full = work > cx.env.config.tuning.work_per_iteration || bytes > BYTES_PER_PAGE;
                 if is_full && last != Some(position) {
                     next = Some(position);
                     break;
@@ -72,7 +72,7 @@ impl Scheduler {
                 let (replayed, cost) =
                     metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
                 let summary = replayed.map(|replayed| replayed.summary(cx, &self.shared, now));
-                bytes += summary.as_ref().map_or(0, effect_bytes);
+                bytes += summary.as_ref().map_or(0, encoded_bytes);
                 workflows.extend(summary);
                 (work, last) = (work + cost, Some(position));
             }
@@ -97,8 +97,8 @@ impl Scheduler {
         workflows.dedup_by_key(|summary| summary.id());
         let mut bytes = 0;
         let fills_the_page = |summary| {
-            bytes += effect_bytes(summary);
-            bytes > EFFECT_BYTES_PER_PAGE
+            bytes += encoded_bytes(summary);
+            bytes > BYTES_PER_PAGE
         };
         let limit = workflows.iter().position(fills_the_page).map_or(limit, |last| limit.min(last + 1));
         // A position cannot fall between numbers that differ only in their low bits, or not at all, as they may after a merge.
@@ -124,11 +124,6 @@ impl WorkflowSummary {
     }
 }
 
-/// About how long a workflow's effects, holds and call are as JSON.
-fn effect_bytes(summary: &WorkflowSummary) -> usize {
-    let steps = summary.effects.iter().filter_map(LastingEffect::keys).chain(&summary.takes).chain(&summary.seals);
-    let sent = summary.stuck_call.iter().flat_map(|call| call.head.iter().chain(&call.body)).map(String::len);
-    let increments = summary.increments.iter().flat_map(|it| &it.1);
-    let increments = increments.map(|it| 50 + 4 * (it.key.len() + it.identity.len()));
-    steps.flat_map(|step| &step.keys).map(|(key, _)| 100 + key.len()).chain(sent).chain(increments).sum()
+fn encoded_bytes(summary: &WorkflowSummary) -> usize {
+    postcard::serialize_with_flavor(summary, postcard::ser_flavors::Size::default()).expect("a summary is plain data")
 }
