@@ -79,6 +79,13 @@ impl Task {
     }
 }
 
+/// Two shards, which change at every tick, so that the gateway comes to hear any that agrees with it.
+pub(super) fn shards_to_ask(env: &Env) -> Vec<Shard> {
+    let all = Vec::from_iter(env.config.layout.shards());
+    let first = (env.now.0 / TICK * 2 % all.len() as u64) as usize;
+    all.into_iter().cycle().skip(first).take(2).collect()
+}
+
 /// `None` unless the replica has spoken lately.
 fn agrees(env: &Env, caller: &Caller, replica: NodeId, time: Micros) -> Option<bool> {
     let tolerance = env.config.tuning.clock_tolerance;

@@ -528,7 +528,7 @@ impl Task {
             return Reachability::Unknown;
         } else if self.has_an_unconfirmed_time(env, caller) {
             // Its own shard may have a wrong clock and a silent replica.
-            let others = Vec::from_iter(env.config.layout.shards().take(2));
+            let others = clock::shards_to_ask(env);
             targets.into_iter().map(|it| it.0).chain(others).for_each(|shard| caller.peers.ping(env, shard));
             return Reachability::Unknown;
         }

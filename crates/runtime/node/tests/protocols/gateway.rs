@@ -151,6 +151,31 @@ fn a_gateway_that_was_frozen_with_its_clock_gives_no_time_to_a_workflow() {
     assert_eq!(answers, ["504", "503", "Values([None])"]);
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a workflow has an old time")]
+fn a_gateway_that_was_frozen_with_a_leader_gives_no_time_beside_a_dead_replica() {
+    let mut cluster = Cluster::new();
+    assert_ne!(cluster.ask("say a from_now"), "503");
+    let leader = cluster.leader(FLOWS);
+    cluster.kill(FLOWS.into_iter().find(|&node| node != leader).unwrap());
+    cluster.pause(leader, freeze_the_gateway);
+    cluster.fast.remove(&leader);
+    let answer = cluster.ask("say b from_now");
+    assert!(["503", "504"].contains(&&*answer), "a workflow has an old time");
+}
+
+#[test]
+fn any_shard_may_confirm_the_time_if_each_other_has_a_wrong_clock_and_a_silent_replica() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.leader(FLOWS);
+    let others = Vec::from_iter(FLOWS.into_iter().filter(|&it| it != leader));
+    cluster.fast.extend([others[0], SETS[0]].map(|node| (node, 3600 * SECOND)));
+    cluster.cut_links.extend([others[1], SETS[1]].map(|node| (node, GATE)));
+    cluster.wait(70 * SECOND);
+    assert_eq!(cluster.ask("tip b from_now"), "Done");
+}
+
 #[test]
 fn a_gateway_whose_clock_is_behind_judges_a_token_by_the_time_of_most_replicas() {
     /// The token is the time at which it expires.

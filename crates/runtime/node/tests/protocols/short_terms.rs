@@ -109,7 +109,7 @@ fn the_sweep_of_a_replica_goes_on_after_a_restart_from_where_it_was() {
     (0..200).for_each(|key| assert_eq!(cluster.ask(&format!("add secret-key-{key} a")), "Done"));
     cluster.wait(WITHIN - 10 * SECOND);
     // The three replicas are a third of a round apart, and a round takes half of the lifetime.
-    for _ in 0..2 {
+    for _ in 0..3 {
         cluster.wait(WITHIN / 16);
         (0..GATE).for_each(|node| cluster.input_once(node, Input::Checkpoint));
         cluster.wait(SECOND);
