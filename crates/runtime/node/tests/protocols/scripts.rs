@@ -91,6 +91,7 @@ fn follow(cx: Cx, event: &[u8]) -> Flow {
                 cx.has_provisos(&crate::program::PROVISOS);
             }
             cx.waits_at_most((letter == 'd').then_some(600));
+            cx.begins_wait((letter == 'd').then_some(600));
             let mut outcome = cx.perform(step, op.clone()).await;
             while matches!(&outcome, Outcome::Facts(facts) if facts[0].is_empty()) {
                 cx.perform(step, Op::Poll).await;
