@@ -43,4 +43,4 @@ pub use value::StoredValue;
 
 /// The disk format: that of all that a node writes to its data folder and its anchor. It rises with any change to those,
 /// even one that needs no conversion, so that earlier releases refuse the folder.
-pub const DISK: u32 = 26;
+pub const DISK: u32 = 27;
