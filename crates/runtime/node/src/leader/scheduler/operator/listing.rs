@@ -17,7 +17,7 @@ use crate::{
 const LACK_SHOWN_FOR: Micros = 5 * SECOND;
 /// About what a suspended workflow has in the group's first partition: its entry in the directory, and its reminder.
 const BYTES_PER_LISTED: usize = 50;
-/// A page ends once its workflows take so much as JSON, since clients choose their keys.
+/// A page ends once its workflows take so much when printed, since clients choose their keys.
 const BYTES_PER_PAGE: usize = 512 << 10;
 
 impl Scheduler {
@@ -72,7 +72,7 @@ impl Scheduler {
                 let (replayed, cost) =
                     metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
                 let summary = replayed.map(|replayed| replayed.summary(cx, &self.shared, now));
-                bytes += summary.as_ref().map_or(0, json_bytes);
+                bytes += summary.as_ref().map_or(0, printed_bytes);
                 workflows.extend(summary);
                 (work, last) = (work + cost, Some(position));
             }
@@ -97,7 +97,7 @@ impl Scheduler {
         workflows.dedup_by_key(|summary| summary.id());
         let mut bytes = 0;
         let fills_the_page = |summary| {
-            bytes += json_bytes(summary);
+            bytes += printed_bytes(summary);
             bytes > BYTES_PER_PAGE
         };
         let limit = workflows.iter().position(fills_the_page).map_or(limit, |last| limit.min(last + 1));
@@ -124,6 +124,7 @@ impl WorkflowSummary {
     }
 }
 
-fn json_bytes(summary: &WorkflowSummary) -> usize {
-    serde_json::to_vec(summary).expect("a summary is plain data").len()
+/// This counts every field, and is within a few times of the JSON.
+fn printed_bytes(summary: &WorkflowSummary) -> usize {
+    format!("{summary:?}").len()
 }
