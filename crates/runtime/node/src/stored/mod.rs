@@ -31,7 +31,7 @@ mod value;
 pub use answer::Answer;
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
-pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp};
+pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp, SweepProgress};
 pub use group::{CalendarState, Change, DeadlineLeads, Recoveries, Resident, Unused};
 pub use names::{Checklist, Counter, DedupRecord, Findings, Name, Pairing, Reconciliation, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};
@@ -43,4 +43,4 @@ pub use value::StoredValue;
 
 /// The disk format: that of all that a node writes to its data folder and its anchor. It rises with any change to those,
 /// even one that needs no conversion, so that earlier releases refuse the folder.
-pub const DISK: u32 = 26;
+pub const DISK: u32 = 27;
