@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Expr, ExprKind, Merge, PathPart, Program, Rule};
+use becalm_ir::{Expr, ExprKind, Merge, PathPart, Program, Rule, StepId};
 
 use crate::meaning::{Facts, Meanings};
 
 /// Rules that all feed each other have exponentially many paths, so only this many to each rule are followed.
 const MOST_PATHS: usize = 64;
 
-/// Each rule of `program` that these facts reach, once for each path, with what it derives. The `merge` is one of `version`, which may be another.
+/// Each rule of `program` that these facts reach, once for each path, with what it derives and that path. The `merge` is one of `version`, which may be another.
 /// `parts` are the known [`Meanings::parts`] of its request.
 pub fn by_rules<'a>(
     program: &'a Program,
@@ -17,7 +17,7 @@ pub fn by_rules<'a>(
     (version, merge): (&'a Program, &'a Merge),
     facts: &Facts,
     parts: &BTreeMap<(u64, u64), u64>,
-) -> Vec<(&'a Merge, Facts)> {
+) -> Vec<(&'a Merge, Facts, Vec<StepId>)> {
     let (mut pending, mut all) = (vec![(version, merge, facts.clone(), Vec::new())], Vec::new());
     let mut paths = BTreeMap::new();
     meanings.parts.clone_from(parts);
@@ -33,8 +33,9 @@ pub fn by_rules<'a>(
                 continue;
             }
             let derived = meanings.derived(rule, &facts, &fields);
-            pending.push((program, &rule.merge, derived.clone(), [&path[..], &[rule.id]].concat()));
-            all.push((&rule.merge, derived));
+            let path = [&path[..], &[rule.id]].concat();
+            pending.push((program, &rule.merge, derived.clone(), path.clone()));
+            all.push((&rule.merge, derived, path));
         }
     }
     all

@@ -2,17 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Clause, ExprKind, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
+use becalm_ir::{Clause, End, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
 
+use crate::bytes::Scope;
 use crate::identities::kind_of_identity;
 use crate::knowledge::excludes_zero;
 use crate::meaning::{Facts, Meanings, node, text};
+use crate::parts::Parts;
 use crate::requests::Declared;
 use crate::{derived, once_on, walk};
 
 /// A step that changes something, such as a `once` or a merge.
 #[derive(Clone)]
 pub struct Effect {
+    /// Its step, or that of the merge from which rules derive it.
+    pub step: StepId,
+    /// The rules that derive it, in their order.
+    pub rules: Vec<StepId>,
     /// The lattice that it merges into, or the id of the `once`.
     pub target: u64,
     /// The digest of that lattice's state's first name.
@@ -25,21 +31,28 @@ pub struct Effect {
     pub is_counted: bool,
     /// The `once` that it follows.
     pub once: Option<StepId>,
-    /// Whether no workflow but one can bring it about, if it follows a `once`.
-    pub is_own: bool,
+    /// Only an increment has these.
+    pub parts: Option<Parts>,
     /// The number of its type of identity, if its state has several.
     pub kind: Option<i64>,
-    pub guards: Guards,
-    /// The digests of its guards, and of the other steps on the way and the other risks of its own.
-    pub passed: BTreeSet<u64>,
+    pub way: Way,
     pub span: Span,
 }
 
+/// What decides whether an event comes to some point of a request.
+#[derive(Clone)]
+pub struct Way {
+    pub guards: Guards,
+    /// The digests of its guards, and of the other steps and risks on the way.
+    pub passed: BTreeSet<u64>,
+}
+
 /// What decides whether a merge into a `Max`, a `Min` or a `Flag` is made, or sets something off.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Level {
-    /// This covers the clauses. It covers the value too if that is a `Bool`, or a rule watches it.
-    digest: u64,
+    /// This covers the clauses. It covers the value too if that is a `Bool`, or a rule watches it. What a rule derives from
+    /// another such merge has none, since it rises with that one.
+    digest: Option<u64>,
     pub has_loop: bool,
 }
 
@@ -47,7 +60,7 @@ impl Level {
     fn of(merge: &Merge, facts: &Facts, is_watched: bool) -> Level {
         let value = (is_watched || merge.value.ty == Type::Bool).then_some(facts.fact);
         let has_loop = merge.clauses.iter().any(|it| matches!(it, Clause::Each(..) | Clause::EachEntry(..)));
-        Level { digest: node("", value.into_iter().chain([facts.choice()])), has_loop }
+        Level { digest: Some(node("", value.into_iter().chain([facts.choice()]))), has_loop }
     }
 }
 
@@ -58,16 +71,26 @@ pub type Guards = BTreeMap<u64, Span>;
 #[derive(Default)]
 pub struct Effects {
     pub onces: Vec<Effect>,
+    /// The request's own merges, and then those that rules make because of them.
     pub merges: Vec<Effect>,
-    /// Each fold, take and call, which is known only by what it acts on.
+    /// Each fold, take, commit and call.
     others: Vec<Effect>,
+    /// Each `error` and each runtime error.
+    pub failures: Vec<Failure>,
     /// What each of the request's own merges stores, and the known [`Meanings::parts`] of that.
     facts: Vec<(Merge, Facts)>,
     parts: BTreeMap<(u64, u64), u64>,
-    /// Each state that any request or rule of the version looks at.
-    pub states_in_use: BTreeSet<u64>,
     /// The calls to each service, in the order that numbers their idempotency keys.
     pub calls: BTreeMap<String, Vec<Call>>,
+}
+
+/// A way in which a request can be refused.
+pub struct Failure {
+    /// That of the runtime error. An `error` has none.
+    pub digest: Option<u64>,
+    pub once: Option<StepId>,
+    pub way: Way,
+    pub span: Span,
 }
 
 pub struct Call {
@@ -75,20 +98,36 @@ pub struct Call {
     pub span: Span,
 }
 
+impl Way {
+    /// Whether an event that goes the `other` way goes this one too.
+    pub fn follows_from(&self, other: &Way) -> bool {
+        self.guards.keys().all(|guard| other.passed.contains(guard))
+    }
+}
+
 impl Effect {
     /// The effect of a merge of these facts that is on the same way. `digest` stands for them in a set or a counter.
     fn of_merge(self, program: &Program, merge: &Merge, facts: &Facts, digest: u64) -> Effect {
-        let fields =
-            merge.path.iter().map(|it| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") });
-        let (target, is_counted) = (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
+        let (target, is_counted) = (target_of(program, merge), merge.identity.is_some());
         let level = (!is_counted && !is_into_set(program, merge)).then(|| Level::of(merge, facts, false));
         let digest = if level.is_some() { node("", [target, facts.place()]) } else { digest };
         let state = Some(text(program.first_name_of_state(merge.state)));
         Effect { target, state, digest, level, is_counted, kind: kind_of_identity(merge), ..self }
     }
 
-    pub fn has_guards_of(&self, other: &Effect) -> bool {
-        other.guards.keys().all(|guard| self.passed.contains(guard))
+    /// Whether the two store the same bytes, or raise the same place, when both are made.
+    pub fn is_like(&self, other: &Effect) -> bool {
+        (self.target, self.digest) == (other.target, other.digest)
+    }
+
+    pub fn has_way_of(&self, other: &Effect) -> bool {
+        self.way.follows_from(&other.way) && other.way.follows_from(&self.way)
+    }
+
+    /// Whether the two are alike, and are made for the very same requests.
+    pub fn equals(&self, other: &Effect) -> bool {
+        let [own, others] = [self, other].map(|it| it.level.and_then(|it| it.digest));
+        self.is_like(other) && own.zip(others).is_none_or(|(own, others)| own == others) && self.has_way_of(other)
     }
 }
 
@@ -100,105 +139,150 @@ impl Effects {
             if let Some(level) = &mut self.merges[index].level {
                 *level = Level::of(merge, facts, !all.is_empty());
             }
-            for (merge, derived) in all {
-                let source = self.merges[index].clone();
-                let digest = if source.level.is_some() { derived.fact } else { derived.digest };
-                self.merges.push(source.of_merge(program, merge, &derived, digest));
+            for (merge, derived, rules) in all {
+                let source = Effect { rules, ..self.merges[index].clone() };
+                let is_of_a_level = source.level.is_some();
+                let digest = if is_of_a_level { derived.fact } else { derived.digest };
+                let mut effect = source.of_merge(program, merge, &derived, digest);
+                effect.level.iter_mut().filter(|_| is_of_a_level).for_each(|level| level.digest = None);
+                self.merges.push(effect);
             }
         }
     }
 
-    /// The request's own merges that a repeat under the `other` version can meet, and would not make alike.
-    pub fn merges_unlike(&self, other: &Effects) -> Vec<&Effect> {
-        let whole = |it: &Effect| (it.target, it.digest, it.level);
-        let is_made = |own: &Effect| other.merges.iter().any(|it| whole(it) == whole(own));
-        self.merges[..self.facts.len()].iter().filter(|it| !other.has_once_of(it) && !is_made(it)).collect()
+    fn all(&self) -> impl Iterator<Item = &Effect> {
+        self.onces.iter().chain(&self.merges).chain(&self.others)
     }
 
-    /// The effects that the `other` version has nowhere.
-    pub fn lacking_in(&self, other: &Effects) -> Vec<&Effect> {
-        let is_new_once = |own: &&Effect| other.onces.iter().all(|it| it.target != own.target);
-        let is_unmatched = |own: &&Effect| {
-            other.merges.iter().chain(&other.others).all(|it| (it.target, it.digest) != (own.target, own.digest))
-        };
-        let steps = self.merges.iter().chain(&self.others).filter(is_unmatched);
-        steps.chain(self.onces.iter().filter(is_new_once)).collect()
+    /// The effects that the `other` version is not shown to have for the very same requests.
+    pub fn unmatched_in(&self, other: &Effects) -> Vec<&Effect> {
+        self.all().filter(|own| !other.all().any(|it| it.equals(own))).collect()
     }
 
-    /// Whether this version has the `once` that a merge of the other follows.
-    pub fn has_once_of(&self, merge: &Effect) -> bool {
-        self.onces.iter().any(|it| Some(it.target) == merge.once.map(u64::from))
+    /// Whether this version has nothing like an effect of the other, on any way.
+    pub fn lacks(&self, effect: &Effect) -> bool {
+        !self.all().any(|it| it.is_like(effect))
     }
 
-    /// The steps that a repeat under the `other` version can meet. Those after a `once` that both have are not among them,
-    /// unless the other version does the very same without that `once`.
-    pub fn repeated_by(&self, other: &Effects) -> Vec<&Effect> {
-        let has_left = |own: &Effect| {
-            let is_bare = |version: &Effects, beside: &Effects| {
-                version
-                    .merges
-                    .iter()
-                    .any(|it| (it.target, it.digest) == (own.target, own.digest) && !beside.has_once_of(it))
-            };
-            is_bare(other, self) && !is_bare(self, other)
-        };
-        self.onces.iter().chain(&self.merges).filter(|it| !other.has_once_of(it) || has_left(it)).collect()
+    /// Whether this version has a `once` of the other.
+    pub fn has_once(&self, once: Option<StepId>) -> bool {
+        self.onces.iter().any(|it| Some(it.step) == once)
     }
 }
 
+type Steps<'a> = [(&'a Step, Option<usize>)];
+
 pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> Effects {
-    let mut effects =
-        Effects { parts: meanings.parts.clone(), states_in_use: states_in_use(program), ..Effects::default() };
-    walk(&request.flow, &mut |step, way| {
-        let (once, digest, span) = (once_on(way), meanings.steps[&step.id], step.span);
+    let (mut effects, scope) = (Effects { parts: meanings.parts.clone(), ..Effects::default() }, Scope::of(request));
+    walk(&request.flow, &mut |step, steps| {
+        let (once, digest, span) = (once_on(steps), meanings.steps[&step.id], step.span);
         let effect = Effect {
+            step: step.id,
+            rules: Vec::new(),
             target: step.id.into(),
             state: None,
             digest,
             level: None,
             is_counted: true,
             once: once.map(|it| it.id),
-            is_own: true,
+            parts: None,
             kind: None,
-            guards: guards(step, way, meanings).into_iter().chain(risks(step, way, meanings)).collect(),
-            passed: way
-                .iter()
-                .map(|passed| way_out(passed, meanings))
-                .chain(
-                    way.iter().map(|it| it.0).chain([step]).flat_map(|it| &meanings.risks[&it.id]).map(|it| it.digest),
-                )
-                .collect(),
+            way: way(step, steps, meanings),
             span,
         };
-        let is_reached = way.iter().all(|(step, arm)| arm.is_none() || meanings.verdict(step) != Some(false));
+        // A fold that is made twice does more than one that is made once.
+        let earlier = steps.iter().filter(|it| meanings.steps[&it.0.id] == digest).count();
+        let other =
+            |target, state| Effect { target, state, digest: node("", [digest, earlier as u64]), ..effect.clone() };
+        let name_of = |state| text(program.first_name_of_state(state));
         match &step.op {
             Op::Once { .. } => effects.onces.push(effect),
             Op::Call { service, .. } => {
                 let name = &program.services[*service].name;
                 effects.calls.entry(name.clone()).or_default().push(Call { digest, span });
-                effects.others.push(Effect { target: text(name), digest: text("call"), ..effect });
+                effects.others.push(other(text(name), None));
             }
+            _ if !is_reached(steps, meanings) => {}
             Op::Fold { state, .. } | Op::Take { state, .. } => {
-                let target = text(program.first_name_of_state(*state));
-                effects.others.push(Effect { target, state: Some(target), digest: text("change"), ..effect });
+                effects.others.push(other(name_of(*state), Some(name_of(*state))));
             }
-            Op::Merge(merge) if is_reached => {
-                let is_own = merge.identity.is_none() || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
+            Op::Commit { holds } => effects.others.extend(steps.iter().filter_map(|(step, _)| match step.op {
+                Op::Take { state, name, .. } | Op::Seal { state, name, .. } => {
+                    holds.iter().any(|it| it.0.name == name).then(|| other(name_of(state), Some(name_of(state))))
+                }
+                _ => None,
+            })),
+            Op::Merge(merge) => {
+                let parts = Parts::of(program, &scope, merge, once.map(|it| &it.op), meanings);
                 let facts = meanings.merges[&step.id].clone();
-                effects.merges.push(Effect { is_own, ..effect.of_merge(program, merge, &facts, digest) });
+                effects.merges.push(Effect { parts, ..effect.of_merge(program, merge, &facts, digest) });
                 effects.facts.push((merge.clone(), facts));
             }
             _ => {}
         }
+        let is_last = |flow: &becalm_ir::Flow| flow.steps.last().is_some_and(|it| it.id == step.id);
+        let own_flow = steps.iter().rev().find_map(|&(step, arm)| Some(&step.arms[arm?].flow)).unwrap_or(&request.flow);
+        let empty_arms = step.arms.iter().enumerate().filter(|it| it.1.flow.steps.is_empty());
+        let ends = empty_arms.map(|(index, arm)| (Some(index), &arm.flow.end));
+        let ends = ends.chain(is_last(own_flow).then_some((None, &own_flow.end)));
+        effects.failures.extend(failures(step, steps, ends, meanings));
     });
+    if let ([], End::Error { span, .. }) = (&request.flow.steps[..], &request.flow.end) {
+        let way = Way { guards: Guards::new(), passed: BTreeSet::new() };
+        effects.failures.push(Failure { digest: None, once: None, way, span: *span });
+    }
     effects
 }
 
+/// The runtime errors of a step, and the `error`s among the `ends` that directly follow it or one of its arms.
+fn failures<'a>(
+    step: &'a Step,
+    steps: &Steps<'a>,
+    ends: impl Iterator<Item = (Option<usize>, &'a End)>,
+    meanings: &Meanings,
+) -> Vec<Failure> {
+    let failure = |digest, steps: &Steps, span| {
+        // A request is refused whichever runtime error comes first, so only tests lead here.
+        let guards = || turns(steps, false, meanings);
+        is_reached(steps, meanings).then(|| {
+            let way = Way { guards: guards(), passed: steps.iter().map(|it| way_out(it, meanings)).collect() };
+            Failure { digest, once: once_on(steps).map(|it| it.id), way, span }
+        })
+    };
+    let own = Vec::from_iter(steps.iter().copied().chain([(step, None)]));
+    let mut all = Vec::new();
+    for (digest, span) in risks(&own, steps.len(), meanings) {
+        all.extend(failure(Some(digest), steps, span));
+    }
+    for (arm, end) in ends.filter(|it| matches!(it.1, End::Error { .. })) {
+        all.extend(failure(None, &[steps, &[(step, arm)]].concat(), end.span()));
+    }
+    all
+}
+
+/// Whether no step on the way is known to turn every repeat from its arm.
+fn is_reached(steps: &Steps, meanings: &Meanings) -> bool {
+    steps.iter().all(|(step, arm)| arm.is_none() || meanings.verdict(step) != Some(false))
+}
+
+fn way(effect: &Step, steps: &Steps, meanings: &Meanings) -> Way {
+    let all = [steps, &[(effect, None)]].concat();
+    let all_risks = all.iter().flat_map(|it| &meanings.risks[&it.0.id]).map(|it| it.digest);
+    Way {
+        guards: guards(effect, steps, meanings).into_iter().chain(risks(&all, 0, meanings)).collect(),
+        passed: steps.iter().map(|passed| way_out(passed, meanings)).chain(all_risks).collect(),
+    }
+}
+
 /// The steps on the way that can turn an event aside. A wait counts only before a `once`, whose stored answer it can withhold.
-pub fn guards(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
-    let turns = way.iter().filter(|&&(step, arm)| match step.op {
+pub fn guards(effect: &Step, steps: &Steps, meanings: &Meanings) -> Guards {
+    turns(steps, matches!(effect.op, Op::Once { .. }), meanings)
+}
+
+fn turns(steps: &Steps, counts_waits: bool, meanings: &Meanings) -> Guards {
+    let turns = steps.iter().filter(|&&(step, arm)| match step.op {
         Op::If { .. } | Op::Narrow { .. } => meanings.verdict(step) != Some(arm.is_some()),
-        _ => !step.arms.is_empty() || step.op.waits_for_data() && matches!(effect.op, Op::Once { .. }),
+        _ => !step.arms.is_empty() || step.op.waits_for_data() && counts_waits,
     });
     turns.map(|turn| (way_out(turn, meanings), turn.0.span)).collect()
 }
@@ -207,44 +291,24 @@ fn way_out(&(step, arm): &(&Step, Option<usize>), meanings: &Meanings) -> u64 {
     node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]])
 }
 
-/// The runtime errors that can end an event before an effect. Of the effect's own only divisions count, so that any edit may
-/// give a `Max` a sum in place of a number.
-fn risks(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
+/// The runtime errors that can end an event in these steps, from the `first` on.
+fn risks(steps: &Steps, first: usize, meanings: &Meanings) -> Guards {
     let (mut tests, mut guards) = (Vec::new(), Guards::new());
-    for &(step, arm) in way.iter().chain([&(effect, None)]) {
-        let counts = |divisor: Option<u64>| divisor.map_or(step.id != effect.id, |it| !excludes_zero(it, &tests));
+    for (index, &(step, arm)) in steps.iter().enumerate() {
+        let counts = |divisor: Option<u64>| index >= first && divisor.is_none_or(|it| !excludes_zero(it, &tests));
         guards.extend(meanings.risks[&step.id].iter().filter(|it| counts(it.divisor)).map(|it| (it.digest, it.span)));
         tests.push((meanings.steps[&step.id], arm.is_some()));
     }
     guards
 }
 
+/// The digest of the lattice at the end of a merge's path.
+pub fn target_of(program: &Program, merge: &Merge) -> u64 {
+    let part = |it: &PathPart| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") };
+    node(program.first_name_of_state(merge.state), merge.path.iter().map(part))
+}
+
 pub fn is_into_set(program: &Program, merge: &Merge) -> bool {
     let StateKind::Lattice { lattice, .. } = &program.states[merge.state].kind else { return false };
     matches!(merge.path.iter().fold(lattice, Lattice::descend), Lattice::Set(_))
-}
-
-/// Whether an increment's key and identity have the key and every part of the identity of a `once`.
-fn has_all_of(merge: &Merge, once: &Op, meanings: &mut Meanings) -> bool {
-    let mut pending =
-        Vec::from_iter(becalm_ir::entry_keys(&merge.path).chain(&merge.identity).chain([&merge.key.value]));
-    let mut parts = BTreeSet::new();
-    while let Some(part) = pending.pop() {
-        parts.insert(meanings.expr(part));
-        if matches!(part.kind, ExprKind::Record(_) | ExprKind::Variant(..) | ExprKind::List(_) | ExprKind::Format(_)) {
-            pending.extend(part.children());
-        }
-    }
-    once.expressions().into_iter().all(|part| part.variables().next().is_none() || parts.contains(&meanings.expr(part)))
-}
-
-fn states_in_use(program: &Program) -> BTreeSet<u64> {
-    let looked_at = |step: &Step| match step.op {
-        Op::Read { state, .. } | Op::Close { state, .. } | Op::Seal { state, .. } => Some(state),
-        Op::Take { state, .. } | Op::Fold { state, .. } => Some(state),
-        _ => None,
-    };
-    let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
-    let states = steps.filter_map(looked_at).chain(program.rules.iter().map(|rule| rule.state));
-    states.map(|state| text(program.first_name_of_state(state))).collect()
 }

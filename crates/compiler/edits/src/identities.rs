@@ -1,51 +1,84 @@
-//! A counter keeps the identities of its increments for ever, so none may come to be stored as another was.
+//! A counter keeps the identities of its increments for ever, as bytes that have no types and no names. So two identities must
+//! have the same bytes just when they name the same thing, whichever versions have stored them. No consent waives that.
 //!
 //! Where a state has several types of identity, each is stored with its place among them. An edit can change those places.
 
-use becalm_ir::{Expr, ExprKind, Merge, Op, Program, StepId, TableId, Type};
+use becalm_ir::{Expr, ExprKind, Merge, Op, Program, Request, StepId, Type};
 use becalm_syntax::Diagnostic;
 
+use crate::bytes::{Bytes, Scope};
+use crate::effects::target_of;
 use crate::shapes::first_names;
 
 /// The `by` of one merge.
-struct Identity<'a> {
-    table: TableId,
-    step: StepId,
+pub struct Identity<'a> {
+    program: &'a Program,
+    target: u64,
+    pub step: StepId,
+    /// The first name of its request. A rule has none.
+    request: Option<&'a str>,
     written: &'a Expr,
     kind: Option<i64>,
-    /// The kinds of value that its bytes have, in their order.
-    layout: String,
-    /// The first names of the ordinary fields of its records.
-    fields: Vec<&'a str>,
-    /// The first names of the variants of each of its enums.
-    enums: Vec<Vec<&'a str>>,
+    /// The bytes of what is written, and the same after the number of its type.
+    plain: Bytes,
+    stored: Bytes,
 }
 
-/// The identities of `new` that would be stored as one of `old` was. Those that a version `between` the two stored in that
-/// way are left out, since that version was judged.
-pub fn reused(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnostic> {
-    let (olds, mut news) = (identities(old), identities(new));
-    let judged = Vec::from_iter(between.iter().copied().flat_map(identities));
-    news.retain(|new| !judged.iter().any(|it| it.has_place_of(new)));
-    let passes_for = |new: &Identity, old: &Identity| {
-        if new.has_type_of(old) {
-            return new.kind == old.kind && new.enums.iter().zip(&old.enums).any(|(new, old)| !new.starts_with(old));
-        }
-        // If each merge that had the old type now has the new one, they name the same things.
-        let is_heir = |it: &Identity| news.iter().any(|now| now.step == it.step && now.has_type_of(new));
-        let is_renamed =
-            !news.iter().any(|it| it.has_type_of(old)) && olds.iter().filter(|it| it.has_type_of(old)).all(is_heir);
-        let has_moved =
-            |(index, name): (usize, &&str)| new.fields.contains(name) && new.fields.get(index) != Some(name);
-        (!is_renamed || old.fields.iter().enumerate().any(has_moved)) && new.has_place_of(old)
-    };
-    let reused = news.iter().filter(|new| olds.iter().any(|old| old.table == new.table && passes_for(new, old)));
+/// An error for each identity of `new` that would be stored as another of `old` was, or apart from the same one. Those that a
+/// version `between` the two stored in that way are left out, since that version was judged.
+pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnostic> {
+    let (olds, news) = (identities(old), identities(new));
+    let later = Vec::from_iter(between.iter().copied().flat_map(identities));
     let error = |new: &Identity| {
-        Diagnostic::new("a new increment could be taken for a stored one", new.written.span, "this is stored as another identity was")
-            .explain("Identities are stored without names: only with the places of their variants, and of their type among the state's.")
-            .hint("keep each type of identity that this state had, add variants last, and give a new `by` one of those types; or count in a new state")
+        let judged = Vec::from_iter(olds.iter().chain(&later).filter(|it| it.is_stored_like(new)));
+        let mut others = olds.iter().filter(|old| old.target == new.target && !old.is_stored_like(new));
+        let is_taken_for = |old: &Identity| {
+            old.stored.overlaps(&new.stored)
+                && !is_renamed(old, new, &olds, &news)
+                && !judged.iter().any(|it| !old.is_stored_like(it) && old.stored.overlaps(&it.stored))
+        };
+        // No version lets the two requests make one increment, but one now has the constants that the other had.
+        let is_inherited = |old: &Identity| {
+            let heirs = Vec::from_iter(news.iter().filter(|it| it.request == old.request && it.target == old.target));
+            old.can_equal(new)
+                && !heirs.is_empty()
+                && !heirs.iter().any(|it| it.can_equal(new))
+                && !olds.iter().chain(&later).any(|it| it.request == new.request && it.can_equal(old))
+        };
+        if others.clone().any(is_taken_for) || olds.iter().any(is_inherited) {
+            return Some(taken_for_another(new));
+        }
+        let is_parted_from = |old: &Identity| {
+            let is_heir_and_peer = |it: &Identity| it.step == old.step && it.can_equal(new);
+            (old.request != new.request || old.request.is_none() && old.step != new.step)
+                && (old.has_type_of(new, true) && old.plain.overlaps(&new.plain) || news.iter().any(is_heir_and_peer))
+                && !is_renamed(old, new, &olds, &news)
+        };
+        (judged.is_empty() && others.any(is_parted_from)).then(|| parted(new))
     };
-    reused.map(error).collect()
+    news.iter().filter_map(error).collect()
+}
+
+/// Whether each merge that had the old type now has the new one, whose fields only have other names.
+fn is_renamed(old: &Identity, new: &Identity, olds: &[Identity], news: &[Identity]) -> bool {
+    let is_heir = |it: &Identity| news.iter().any(|now| now.step == it.step && now.is_stored_like(new));
+    old.kind == new.kind
+        && old.has_type_of(new, false)
+        && !news.iter().any(|it| it.target == old.target && it.has_type_of(old, true))
+        && olds.iter().filter(|it| it.is_stored_like(old)).all(is_heir)
+}
+
+fn taken_for_another(new: &Identity) -> Diagnostic {
+    Diagnostic::new("a new increment could be taken for a stored one", new.written.span, "this can have the bytes of another identity")
+        .explain("Identities are stored without names or types: only with the places of their variants, and of their type among the state's.")
+        .hint("keep each type of identity that this state had, add variants last, and give a new `by` one of those types; or count in a new state")
+}
+
+fn parted(new: &Identity) -> Diagnostic {
+    let title = "an increment that another request or a rule has stored could be counted twice";
+    Diagnostic::new(title, new.written.span, "this would be stored in another way")
+        .explain("Both can make the same increment. Its bytes follow from its type, and from the place of that type among the state's.")
+        .hint("give each `by` of this state a type that it had, as in `by \"refund/{id}\"` for a text, and keep one of each; or count in a new state")
 }
 
 /// The number of a merge's type of identity, if its state has several.
@@ -60,51 +93,95 @@ fn numbered(identity: &Expr) -> Option<(i64, &Expr)> {
     Some((kind, parts.get(1)?))
 }
 
-fn identities(program: &Program) -> Vec<Identity<'_>> {
-    let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
-    let merges = steps.filter_map(|step| if let Op::Merge(merge) = &step.op { Some((step.id, merge)) } else { None });
-    let all = merges.chain(program.rules.iter().map(|rule| (rule.id, &rule.merge))).filter_map(|(step, merge)| {
-        let (stored, table) = (merge.identity.as_ref()?, program.states[merge.state].table);
-        let (kind, written) = numbered(stored).map_or((None, stored), |(kind, written)| (Some(kind), written));
-        let (layout, fields, enums) = Default::default();
-        let mut identity = Identity { table, step, written, kind, layout, fields, enums };
-        kind.iter().for_each(|_| identity.add(program, &Type::Int(None)));
-        identity.add(program, &written.ty);
-        Some(identity)
-    });
-    all.collect()
+pub fn identities(program: &Program) -> Vec<Identity<'_>> {
+    let mut all = Vec::new();
+    for request in &program.requests {
+        let scope = Scope::of(request);
+        for step in request.flow.all_steps() {
+            let Op::Merge(merge) = &step.op else { continue };
+            all.extend(Identity::of(program, Some(request), &scope, step.id, merge));
+        }
+    }
+    all.extend(program.rules.iter().filter_map(|it| Identity::of(program, None, &Scope::default(), it.id, &it.merge)));
+    all
 }
 
 impl<'a> Identity<'a> {
-    fn has_place_of(&self, other: &Identity) -> bool {
-        self.table == other.table && self.kind.zip(other.kind).map_or(self.layout == other.layout, |it| it.0 == it.1)
+    fn of(
+        program: &'a Program,
+        request: Option<&'a Request>,
+        scope: &Scope,
+        step: StepId,
+        merge: &'a Merge,
+    ) -> Option<Self> {
+        let whole = merge.identity.as_ref()?;
+        let (kind, written) = numbered(whole).map_or((None, whole), |(kind, written)| (Some(kind), written));
+        let [plain, stored] = [written, whole].map(|it| Bytes::of(program, scope, it));
+        let request = request.map(|it| program.first_name_of_request(it));
+        Some(Identity { program, target: target_of(program, merge), step, request, written, kind, plain, stored })
     }
 
-    fn has_type_of(&self, other: &Identity) -> bool {
-        let [own, others] = [self, other].map(|it| &it.layout[usize::from(it.kind.is_some())..]);
-        self.table == other.table && own == others && self.fields == other.fields
+    /// Whether the two can be stored as the same bytes.
+    pub fn can_equal(&self, other: &Identity) -> bool {
+        self.target == other.target && self.stored.overlaps(&other.stored)
     }
 
-    fn add(&mut self, program: &'a Program, ty: &'a Type) {
-        let (letter, parts): (_, Vec<&Type>) = match ty {
-            Type::Bool => ("b", Vec::new()),
-            Type::Int(_) => ("i", Vec::new()),
-            Type::Text(_) | Type::Secret => ("t", Vec::new()),
-            Type::Option(item) => ("o", vec![item]),
-            Type::List(item) | Type::Set(item) => ("l", vec![item]),
-            Type::Map(key, value) => ("l", vec![key, value]),
-            Type::Record(fields) => {
-                let ordinary = fields.len() - program.marked_members(ty);
-                self.fields.extend(&first_names(program, ty)[..ordinary]);
-                ("", fields[..ordinary].iter().map(|(_, ty)| ty).collect())
+    /// Whether another request or a rule of some version can make this increment too.
+    pub fn is_shared_with(&self, other: &Identity) -> bool {
+        self.request != other.request && self.is_stored_like(other) && self.can_equal(other)
+    }
+
+    fn is_stored_like(&self, other: &Identity) -> bool {
+        self.target == other.target && self.kind == other.kind && self.has_type_of(other, true)
+    }
+
+    fn has_type_of(&self, other: &Identity, has_names: bool) -> bool {
+        let types = Types { programs: [self.program, other.program], has_names, alike: Vec::new() };
+        { types }.are_alike(&self.written.ty, &other.written.ty)
+    }
+}
+
+/// Compares a type of one version with a type of another.
+struct Types<'a> {
+    programs: [&'a Program; 2],
+    /// Whether fields must keep their first names. Otherwise they may have new ones, but may not change places.
+    has_names: bool,
+    /// The enums that have been compared.
+    alike: Vec<[usize; 2]>,
+}
+
+impl Types<'_> {
+    /// Whether each value that both have has the same bytes in both. One may have more last variants or `?` fields.
+    fn are_alike(&mut self, one: &Type, other: &Type) -> bool {
+        let [ours, theirs] = self.programs;
+        match (one, other) {
+            (Type::Bool, Type::Bool) | (Type::Int(_), Type::Int(_)) | (Type::Text(_), Type::Text(_)) => true,
+            (Type::Option(one), Type::Option(other))
+            | (Type::List(one) | Type::Set(one), Type::List(other) | Type::Set(other)) => self.are_alike(one, other),
+            (Type::Map(key, one), Type::Map(other_key, other)) => {
+                self.are_alike(key, other_key) && self.are_alike(one, other)
             }
-            // Its payloads are left out, since it may gain some.
-            Type::Enum(_) => {
-                self.enums.push(first_names(program, ty));
-                ("e", Vec::new())
+            (Type::Record(fields), Type::Record(others)) => {
+                let (names, other_names) = (first_names(ours, one), first_names(theirs, other));
+                let is_new = |one: &&str, other: &&str| !other_names.contains(one) && !names.contains(other);
+                fields.len() - ours.marked_members(one) == others.len() - theirs.marked_members(other)
+                    && names
+                        .iter()
+                        .zip(&other_names)
+                        .all(|(one, other)| one == other || !self.has_names && is_new(one, other))
+                    && fields.iter().zip(others).all(|(one, other)| self.are_alike(&one.1, &other.1))
             }
-        };
-        self.layout += letter;
-        parts.into_iter().for_each(|part| self.add(program, part));
+            (&Type::Enum(id), &Type::Enum(other_id)) if self.alike.contains(&[id, other_id]) => true,
+            (&Type::Enum(id), &Type::Enum(other_id)) => {
+                self.alike.push([id, other_id]);
+                let mut variants = ours.enums[id].variants.iter().zip(&theirs.enums[other_id].variants);
+                first_names(ours, one).into_iter().zip(first_names(theirs, other)).all(|(one, other)| one == other)
+                    && variants.all(|(one, other)| match (&one.1, &other.1) {
+                        (Some(one), Some(other)) => self.are_alike(one, other),
+                        (one, other) => one.is_none() && other.is_none(),
+                    })
+            }
+            _ => false,
+        }
     }
 }

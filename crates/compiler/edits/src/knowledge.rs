@@ -20,10 +20,12 @@ pub struct Knowledge {
     pub ranges: BTreeMap<u64, Range>,
     /// The literals. Two of one type are equal only if their digests are.
     pub constants: BTreeSet<u64>,
+    /// The variant of each option and enum that always has the same one.
+    pub variants: BTreeMap<u64, usize>,
     /// The parameters and their parts, which have no variant that the old version lacks.
     pub given: BTreeSet<u64>,
-    /// Whether the parameter that is being digested is a claim.
-    pub is_in_claim: bool,
+    /// Whether the parameter that is being digested is a claim or a webhook's, whose sender sends more than a program declares.
+    pub is_from_a_third_party: bool,
     /// The one element of each set that has just one.
     pub only_elements: BTreeMap<u64, u64>,
     /// The key and the value of each map that has just one entry.

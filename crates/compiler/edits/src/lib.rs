@@ -1,13 +1,16 @@
-//! Judges an edit of a program that has data. It asks two questions.
+//! Judges an edit of a program that has data. It asks three questions.
 //!
 //! 1. **Would the new version misread what is stored?** All that stored data depends on is a set of [`Clause`]s, which only
 //!    grows. Data folders keep them, so nodes ask this question too, however old the data is.
-//! 2. **Can the two versions run side by side?** A request may be tried under one and repeated under the other (`repeats`),
+//! 2. **Would it count again what is stored, or take something new for that?** A new rule and a new type of identity can do so
+//!    though nobody repeats anything (`stored`). The compiler asks this of every version that has served.
+//! 3. **Can the two versions run side by side?** A request may be tried under one and repeated under the other (`repeats`, `proof`),
 //!    and each reads what the other writes (`mixing`). Only the compiler asks this, of the versions that one build carries.
 //!
-//! Both are asked of a new edit, by [`refusals`]. An edit that has served was judged by the rules of its own release, so only
+//! All are asked of a new edit, by [`refusals`]. An edit that has served was judged by the rules of its own release, so only
 //! its [`obstacles`] count.
 
+mod bytes;
 mod changes;
 mod clauses;
 mod derived;
@@ -19,11 +22,14 @@ mod lending;
 mod meaning;
 mod mixing;
 mod onces;
+mod parts;
+mod proof;
 mod refusals;
 mod repeats;
 mod requests;
 mod services;
 mod shapes;
+mod stored;
 mod takeovers;
 mod tokens;
 
@@ -35,10 +41,10 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
-pub use identities::reused as reused_identities;
 pub use lending::{WayDigester, lent_answers};
 pub use refusals::lowered_budget;
 pub use repeats::{hazards_since as repeats, order_matters};
+pub use stored::harms as harms_to_stored_facts;
 pub use takeovers::takeovers;
 pub use tokens::opened_routes;
 
@@ -122,7 +128,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     if errors.is_empty() {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
-        errors.extend(reused_identities(old.program, &[], new.program).into_iter().filter(|_| !terms.is_bygone));
+        errors.extend((!terms.is_bygone).then(|| stored::harms(old.program, &[], new.program)).into_iter().flatten());
         errors.extend(onces::displaced(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));

@@ -1,16 +1,18 @@
 //! Digests of what expressions and steps compute from a request's parameters.
 //!
-//! They see through `let`s, and go by first names. They leave out types, so they stay the same when a record gains a `?`
-//! field, an enum a variant or a lattice a field. Data folders keep some of them, so what is computed here must never change.
+//! They see through `let`s, and go by first names. They stay the same when a record gains a `?` field, an enum a variant or a
+//! lattice a field. Data folders keep those of [`Meanings::new`], so what that computes must never change. Two values can share
+//! such a digest, so only [`Meanings::exact`] and [`Meanings::simplifying`] show that two versions compute the same bytes.
 
 mod merges;
 mod options;
+mod variants;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{
-    BinaryOp, Builtin, Clause, Expr, ExprKind, Op, PathPart, Pattern, Program, Request, Rule, Span, Step, StepId, Type,
-    VarId,
+    BinaryOp, Builtin, Clause, Expr, ExprKind, Lattice, Op, PathPart, Pattern, Program, Request, Rule, Span, StateKind,
+    Step, StepId, Type, VarId,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +28,8 @@ pub struct Meanings<'a> {
     depth: u64,
     pub steps: BTreeMap<StepId, u64>,
     pub merges: BTreeMap<StepId, Facts>,
+    /// Whether digests tell an enum from an `Option`, a `?` field from another, and which loop binds each variable.
+    is_exact: bool,
     /// Whether calls, the fields of known records, and tests of what is absent, are seen through. No digest that is made so is stored.
     simplifies: bool,
     /// How many more calls may be seen through in this request.
@@ -48,11 +52,19 @@ pub struct Meanings<'a> {
 
 /// Functions that each call the one before twice would otherwise take exponential time.
 const MOST_CALLS: usize = 1000;
-/// The name of the part of a `some`, which no field can have.
+/// The name of the part of a `some`, or of another variant, which no field can have.
 const SOME: &str = "(some)";
 
 impl<'a> Meanings<'a> {
     pub fn new(program: &'a Program) -> Meanings<'a> {
+        Meanings::of(program, false)
+    }
+
+    pub fn exact(program: &'a Program) -> Meanings<'a> {
+        Meanings::of(program, true)
+    }
+
+    fn of(program: &'a Program, is_exact: bool) -> Meanings<'a> {
         let variables = vec![0; program.variables.len()];
         let (functions, steps, parts, wholes, found_records) = Default::default();
         let mut this = Meanings {
@@ -62,6 +74,7 @@ impl<'a> Meanings<'a> {
             depth: 0,
             steps,
             merges: BTreeMap::new(),
+            is_exact,
             simplifies: false,
             calls_left: 0,
             parts,
@@ -84,7 +97,7 @@ impl<'a> Meanings<'a> {
     /// Digests a program for the requests that its `old` version accepts.
     pub fn simplifying(program: &'a Program, old: &Program) -> Meanings<'a> {
         let old_variants = (0..old.enums.len()).flat_map(|id| old.variants_in_use(id)).map(|it| it.0.clone()).collect();
-        Meanings { simplifies: true, old_variants, ..Meanings::new(program) }
+        Meanings { simplifies: true, old_variants, ..Meanings::exact(program) }
     }
 
     /// Whether an `if` or a `let … else` always or never takes its arm, given what is absent from the request.
@@ -112,6 +125,7 @@ impl<'a> Meanings<'a> {
     fn forget(&mut self) {
         self.found_records.clear();
         self.known = Knowledge { constants: [none(), truth(false), truth(true)].into(), ..Knowledge::default() };
+        self.known.variants.insert(none(), 0);
     }
 
     pub fn rule(&mut self, rule: &Rule) -> u64 {
@@ -143,9 +157,8 @@ impl<'a> Meanings<'a> {
             Op::Narrow { pattern, value } => {
                 let value = self.expr(value);
                 let digest = self.pattern(pattern, value);
-                let is_absent = self.simplifies && value == none();
-                let takes_arm = matches!(pattern, Pattern::Variant(1, _));
-                (if is_absent { node("if", [truth(takes_arm)]) } else { digest }, vec![])
+                let takes_arm = self.known_variant(value).map(|variant| !variants::fits(pattern, variant));
+                (takes_arm.map_or(digest, |it| node("if", [truth(it)])), vec![])
             }
             Op::Merge(merge) => {
                 let facts = self.facts(&[], merge);
@@ -213,7 +226,7 @@ impl<'a> Meanings<'a> {
                 self.record(ty, &values)
             }
             ExprKind::List(items) => node("list", [self.exprs(items)]),
-            ExprKind::Variant(index, payload) => node("variant", [*index as u64, self.exprs(payload.as_deref())]),
+            ExprKind::Variant(index, payload) => self.variant(ty, *index, payload.as_deref()),
             ExprKind::Not(inner) => {
                 let inner = self.expr(inner);
                 self.decided(inner).map_or(node("not", [inner]), |value| truth(!value))
@@ -261,7 +274,6 @@ impl<'a> Meanings<'a> {
     }
 
     fn binary(&mut self, op: BinaryOp, left: &Expr, right: &Expr, span: Span) -> u64 {
-        let has_some = [left, right].iter().any(|it| matches!(it.kind, ExprKind::Variant(_, Some(_))));
         let is_new = [left, right]
             .map(|it| matches!(it.kind, ExprKind::Variant(index, _) if self.is_new_variant(&it.ty, index)));
         let (ty, is_of_numbers, left) = (&left.ty, matches!(left.ty, Type::Int(_)), self.expr(left));
@@ -270,12 +282,14 @@ impl<'a> Meanings<'a> {
             BinaryOp::OrElse if left != none() => self.given_that(left, false, right),
             _ => self.expr(right),
         };
-        let differ = is_new[0] && self.known.given.contains(&right) || is_new[1] && self.known.given.contains(&left);
+        let differ = is_new[0] && self.known.given.contains(&right)
+            || is_new[1] && self.known.given.contains(&left)
+            || self.known_variant(left).zip(self.known_variant(right)).is_some_and(|(left, right)| left != right);
         let compared = match op {
             BinaryOp::Equal | BinaryOp::NotEqual if differ => Some(op == BinaryOp::NotEqual),
             _ => self.known.compare(op, left, right, is_of_numbers),
         };
-        let simple = simplified(op, left, right, has_some).or(compared.map(truth));
+        let simple = simplified(op, left, right).or(compared.map(truth));
         let simple = simple.or(self.known.unchanged_operand(op, left, right).filter(|_| is_of_numbers));
         let payload = self.known_part(left, text(SOME)).filter(|_| op == BinaryOp::OrElse);
         if let Some(digest) = simple.filter(|_| self.simplifies || op == BinaryOp::OrElse).or(payload) {
@@ -299,8 +313,9 @@ impl<'a> Meanings<'a> {
 
     fn matching(&mut self, value: &Expr, arms: &[(Pattern, Expr)]) -> u64 {
         let (ty, value) = (&value.ty, self.expr(value));
-        let arm_of = |index| arms.iter().find(|it| !matches!(it.0, Pattern::Variant(other, _) if other != index));
-        if let Some((_, arm)) = arm_of(0).filter(|_| self.simplifies && value == none()) {
+        let arm_of = |index| arms.iter().find(|it| variants::fits(&it.0, index));
+        if let Some((pattern, arm)) = self.known_variant(value).and_then(arm_of) {
+            self.pattern(pattern, value);
             return self.expr(arm);
         }
         // A parameter's arms are listed by the variants that a repeat can have, however they are written.
@@ -380,19 +395,13 @@ impl<'a> Meanings<'a> {
         let (names, ordinary) = (first_names(self.program, ty), values.len() - self.program.marked_members(ty));
         let stored = values.iter().enumerate().filter(|&(index, &value)| index < ordinary || value != none());
         let field = |(index, &value): (usize, &u64)| {
-            let tag = index.checked_sub(ordinary).filter(|_| self.simplifies).map(|it| it as u64);
+            let tag = index.checked_sub(ordinary).filter(|_| self.is_exact).map(|it| it as u64);
             node(names[index], [self.as_stored(value, &fields[index].1)].into_iter().chain(tag))
         };
         let digest = node("record", stored.map(field));
         self.parts.extend(names.iter().zip(values).map(|(name, &value)| ((digest, text(name)), value)));
         self.known.draws_on(digest, values.iter().copied());
         self.whole(digest)
-    }
-
-    pub fn some(&mut self, payload: u64) -> u64 {
-        let digest = node("variant", [1, node("", [payload])]);
-        self.parts.insert((digest, text(SOME)), payload);
-        self.known.draws_on(digest, [payload])
     }
 
     /// Notes that a digest shows each `?` field that its value may have.
@@ -430,14 +439,20 @@ impl<'a> Meanings<'a> {
         self.parts.get(&(outer, name)).copied().filter(|_| self.simplifies)
     }
 
-    /// A version that skips a `?` field copies a record that it has found as other bytes, so such fields count.
+    /// A version that skips a `?` field, or a field of a record of lattices, copies a record that it has found as other bytes.
+    /// So such fields count.
     fn as_stored(&self, digest: u64, ty: &Type) -> u64 {
         if self.found_records.is_empty() || self.wholes.contains(&digest) {
             return digest;
         }
         let mut copied = 0;
         self.program.any_part(ty, &mut |part| {
-            copied += if self.found_records.contains(&part.erased()) { self.program.marked_members(part) } else { 0 };
+            copied += match part {
+                Type::Record(_) if !self.found_records.contains(&part.erased()) => 0,
+                Type::Record(fields) if is_of_lattices(self.program, part) => fields.len(),
+                Type::Record(_) => self.program.marked_members(part),
+                _ => 0,
+            };
             false
         });
         if copied == 0 { digest } else { node("copy", [digest, copied as u64]) }
@@ -454,7 +469,8 @@ impl<'a> Meanings<'a> {
             return node("payload", [place, *index as u64]);
         }
         let payload = self.part_of(value, node("payload", [value, *index as u64]));
-        name.iter().for_each(|&id| self.variables[id] = payload);
+        let known = self.known_part(value, text(SOME));
+        name.iter().for_each(|&id| self.variables[id] = known.unwrap_or(payload));
         payload
     }
 
@@ -488,7 +504,7 @@ impl<'a> Meanings<'a> {
                     for (id, part) in clause.bound().into_iter().zip(key.into_iter().chain([item])) {
                         self.variables[id] = self.in_loop(part);
                     }
-                    digests.push(node("for", [place]));
+                    digests.push(self.loop_over(place));
                     self.conditions.push((node("if", [place]), true));
                 }
                 Clause::Each(..) | Clause::EachEntry(..) => {
@@ -496,7 +512,7 @@ impl<'a> Meanings<'a> {
                         self.depth += 1;
                         self.variables[id] = self.part_of(input, node("item", [input, self.depth]));
                     }
-                    digests.push(node("for", [input]));
+                    digests.push(self.loop_over(input));
                     self.conditions.push((node("if", [if is_empty(input) { truth(false) } else { input }]), true));
                 }
             }
@@ -506,16 +522,31 @@ impl<'a> Meanings<'a> {
         self.conditions.truncate(conditions);
         (digests, inner)
     }
+
+    /// A loop's variables are named by its depth. A `let`'s value can be used at another depth, so the loop says which it binds.
+    fn loop_over(&self, collection: u64) -> u64 {
+        node("for", [collection].into_iter().chain(self.is_exact.then_some(self.depth)))
+    }
 }
 
-/// The value of an operator, if an operand that is `none`, `true` or `false` decides it. One operand `has_some` payload.
-fn simplified(op: BinaryOp, left: u64, right: u64, has_some: bool) -> Option<u64> {
-    let nones = [left, right].iter().filter(|&&it| it == none()).count();
+/// Whether a record is what some state's record of lattices reads as.
+fn is_of_lattices(program: &Program, record: &Type) -> bool {
+    fn has(lattice: &Lattice, record: &Type) -> bool {
+        match lattice {
+            Lattice::Record(fields) => {
+                lattice.value_type().erased() == record.erased() || fields.iter().any(|it| has(&it.1, record))
+            }
+            Lattice::Map(_, value) => has(value, record),
+            _ => false,
+        }
+    }
+    program.states.iter().any(|it| matches!(&it.kind, StateKind::Lattice { lattice, .. } if has(lattice, record)))
+}
+
+/// The value of an operator, if an operand that is `none`, `true` or `false` decides it.
+fn simplified(op: BinaryOp, left: u64, right: u64) -> Option<u64> {
     match op {
         BinaryOp::OrElse if left == none() => Some(right),
-        BinaryOp::Equal | BinaryOp::NotEqual if nones + usize::from(has_some) == 2 => {
-            Some(truth(has_some == (op == BinaryOp::NotEqual)))
-        }
         BinaryOp::And | BinaryOp::Or if left == truth(op == BinaryOp::Or) => Some(left),
         BinaryOp::And | BinaryOp::Or if left == truth(op == BinaryOp::And) => Some(right),
         BinaryOp::And | BinaryOp::Or if right == truth(op == BinaryOp::Or) => Some(right),

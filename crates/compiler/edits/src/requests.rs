@@ -134,6 +134,11 @@ impl<'a> Declared<'a> {
 }
 
 impl<'a> Pair<'a> {
+    /// A request and itself.
+    pub fn of_one(old: Declared<'a>) -> Pair<'a> {
+        Pair { old, new: old, overlaps: true }
+    }
+
     pub fn has_one_name(self) -> bool {
         self.old.first_name() == self.new.first_name()
     }
@@ -216,7 +221,10 @@ impl<'a> Pair<'a> {
             (Type::Option(old), Type::Option(new))
             | (Type::List(old) | Type::Set(old), Type::List(new) | Type::Set(new)) => accepts(old, new),
             (_, Type::Option(new)) => accepts(old, new),
-            (Type::Map(old_key, old), Type::Map(new_key, new)) => accepts(old_key, new_key) && accepts(old, new),
+            (Type::Map(old_key, old), Type::Map(new_key, new)) => {
+                let is_an_object = |key: &Type| matches!(key, Type::Text(_));
+                is_an_object(old_key) == is_an_object(new_key) && accepts(old_key, new_key) && accepts(old, new)
+            }
             (Type::Record(old), Type::Record(new)) => new.iter().all(|(name, ty)| self.accepts(named(old, name), ty)),
             (Type::Enum(old), Type::Enum(new)) => {
                 self.old.program.variants_in_use(*old).iter().all(|(name, old)| {
@@ -231,7 +239,7 @@ impl<'a> Pair<'a> {
     }
 
     /// Digests the steps of the old request, for the bytes that come to both.
-    fn digest_old(self, meanings: &mut Meanings) {
+    pub fn digest_old(self, meanings: &mut Meanings) {
         let Pair { old, new, overlaps } = self;
         meanings.request_with(old.request, |meanings, id| {
             let (place, ty) = (old.place_of(id, overlaps), old.type_of(id));
@@ -247,7 +255,8 @@ impl<'a> Pair<'a> {
         let Pair { old, new, overlaps } = self;
         meanings.request_with(new.request, |meanings, id| {
             let (place, ty) = (new.place_of(id, overlaps), new.type_of(id));
-            meanings.known.is_in_claim = matches!(place, Place::Claim(_));
+            let is_signed = old.request.signature.is_some() || new.request.signature.is_some();
+            meanings.known.is_from_a_third_party = is_signed || matches!(place, Place::Claim(_));
             if let Some(constant) = new.fixed_by(old, id, place) {
                 return meanings.expr(&constant);
             }
@@ -262,16 +271,16 @@ impl<'a> Pair<'a> {
 
     /// Digests the value that a new type makes of the JSON at a place, which has the old type, or else is absent.
     fn given(self, meanings: &mut Meanings, place: u64, old: Option<&Type>, new: &Type) -> u64 {
-        // A token may have had a claim, or a field of one, all along.
-        if old.is_none() && meanings.known.is_in_claim {
-            return node("claim", [place]);
+        // A token may have had a claim, and a webhook a field, all along.
+        if old.is_none() && meanings.known.is_from_a_third_party {
+            return node("undeclared", [place]);
         }
         let mut part = |name: &str, old: Option<&Type>, new: &Type| self.given(meanings, node(name, [place]), old, new);
         let digest = match (old, new) {
             (None, Type::Option(_)) => none(),
             (Some(Type::Option(old)), Type::Option(new)) => {
                 let item = part("", Some(old), new);
-                let option = holding("option", item, meanings);
+                let option = holding("option", place, item, meanings);
                 meanings.known.lists.insert(option, GivenList { place: node("option", [place]), key: None, item });
                 option
             }
@@ -281,13 +290,13 @@ impl<'a> Pair<'a> {
             }
             (Some(Type::List(old)), Type::List(new)) => {
                 let item = part("", Some(old), new);
-                let list = meanings.known.draws_on(node("array", [place, item]), [item]);
+                let list = holding("array", place, item, meanings);
                 meanings.known.lists.insert(list, GivenList { place, key: None, item });
                 list
             }
             (Some(Type::Set(old)), Type::Set(new)) => {
                 let item = part("", Some(old), new);
-                let (set, order) = (holding("set", item, meanings), self.order(meanings, item, new));
+                let (set, order) = (holding("set", place, item, meanings), self.order(meanings, item, new));
                 meanings.known.lists.insert(set, GivenList { place: node("set", [place, order]), key: None, item });
                 set
             }
@@ -295,7 +304,7 @@ impl<'a> Pair<'a> {
                 let (key, item) = (part("key", Some(old_key), key_type), part("", Some(old), new));
                 // Of two values for one key the greater is kept, so their order counts too.
                 let orders = [place, self.order(meanings, key, key_type), self.order(meanings, item, new)];
-                let map = node("map", [key, item]);
+                let map = node("map", [place, key, item]);
                 meanings.known.lists.insert(map, GivenList { place: node("map", orders), key: Some(key), item });
                 map
             }
@@ -333,6 +342,7 @@ impl<'a> Pair<'a> {
     }
 }
 
-fn holding(kind: &str, item: u64, meanings: &mut Meanings) -> u64 {
-    meanings.known.draws_on(node(kind, [item]), [item])
+/// The digest has the place, since that of an item such as `{}` does not.
+fn holding(kind: &str, place: u64, item: u64, meanings: &mut Meanings) -> u64 {
+    meanings.known.draws_on(node(kind, [place, item]), [item])
 }

@@ -11,6 +11,8 @@ use crate::shapes::first_names;
 pub struct Facts {
     pub digest: u64,
     clauses: Vec<u64>,
+    /// How many variables its loops bind.
+    depth: u64,
     /// The digest of each fact, which leaves out the clauses that decide whether it is made.
     pub fact: u64,
     key: u64,
@@ -36,7 +38,7 @@ impl Meanings<'_> {
     /// Digests the facts of a merge, under the digests of any `outer` clauses and under its own.
     pub(super) fn facts(&mut self, outer: &[u64], merge: &Merge) -> Facts {
         let Merge { value, state, key, path, identity, clauses } = merge;
-        let (own, (key, entries, value, fact)) = self.under(clauses, |this| {
+        let (own, (key, entries, value, fact, depth)) = self.under(clauses, |this| {
             let place = [this.expr(&key.value), this.path(path)];
             // Digesting an expression again repeats its risks, which are told apart by their digests alone.
             let entries = Vec::from_iter(becalm_ir::entry_keys(path).map(|key| this.expr(key)));
@@ -48,12 +50,12 @@ impl Meanings<'_> {
             if identity.is_some() && this.known.range(fact[0]).0 < 0 {
                 this.risk(node("amount", [fact[0]]), None, value.span);
             }
-            (place[0], entries, fact[0], node("", place.into_iter().chain(fact)))
+            (place[0], entries, fact[0], node("", place.into_iter().chain(fact)), this.depth)
         });
         let value = if identity.is_some() || is_into_set(self.program, merge) { value } else { 0 };
         let (clauses, state) = ([outer, &own].concat(), text(self.program.first_name_of_state(*state)));
         let digest = node("merge", [state, node("", clauses.iter().copied().chain([fact]))]);
-        Facts { digest, clauses, fact, key, entries, value }
+        Facts { digest, clauses, depth, fact, key, entries, value }
     }
 
     /// Digests what a rule derives from the elements that a merge gives to a set, which these fields lead to.
@@ -73,6 +75,9 @@ impl Meanings<'_> {
             self.known.only_entries.insert(watched, (key, value));
             watched = value;
         }
-        self.facts(&from.clauses, &rule.merge)
+        self.depth = from.depth;
+        let facts = self.facts(&from.clauses, &rule.merge);
+        self.depth = 0;
+        facts
     }
 }

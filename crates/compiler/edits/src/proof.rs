@@ -1,0 +1,194 @@
+//! Shows that a first try under one version, and its repeat under the other, leave what one of the two alone would.
+//!
+//! Two effects match if they store the same bytes for the very same requests. If only one version has effects that the other
+//! does not match, it does all that the other does, and the proof is done. Otherwise each pair of unmatched effects, one of each
+//! version, must be one of the [harmless](Proof::is_harmless) kinds. Whatever else differs is a hazard.
+
+use std::collections::BTreeSet;
+
+use becalm_ir::{Op, Program, Step, StepId};
+use becalm_syntax::Diagnostic;
+
+use crate::effects::{Effect, Effects};
+use crate::identities::{Identity, identities};
+use crate::meaning::text;
+
+pub const NEW_REQUEST: &str = "declare a new request, with another name and path";
+const ANOTHER_WAY: &str = "a repeat of this request could go another way than its first try";
+const COUNTED_TWICE: &str = "a repeat of this request could be counted twice";
+
+/// What the proof for one request needs to know of the rest of both versions, the old one first.
+pub struct Versions<'a> {
+    identities: [Vec<Identity<'a>>; 2],
+    /// Each state that any request or rule looks at.
+    states_in_use: [BTreeSet<u64>; 2],
+}
+
+struct Proof<'p, 'a> {
+    versions: &'p Versions<'a>,
+    before: &'p Effects,
+    after: &'p Effects,
+    /// The unmatched effects of each.
+    olds: Vec<&'p Effect>,
+    news: Vec<&'p Effect>,
+}
+
+impl<'a> Versions<'a> {
+    pub fn new(old: &'a Program, new: &'a Program) -> Versions<'a> {
+        Versions { identities: [old, new].map(identities), states_in_use: [old, new].map(states_in_use) }
+    }
+
+    /// The identity of a step of the old version, and that of one of the new.
+    pub fn identities_of(&self, steps: [StepId; 2]) -> Option<[&Identity<'a>; 2]> {
+        let [old, new] = [0, 1].map(|side| self.identities[side].iter().find(|it| it.step == steps[side]));
+        Some([old?, new?])
+    }
+
+    /// What stands in the way of the proof, for a request with these effects.
+    pub fn gaps(&self, before: &Effects, after: &Effects) -> Vec<Diagnostic> {
+        let (olds, news) = (before.unmatched_in(after), after.unmatched_in(before));
+        let proof = Proof { versions: self, before, after, olds, news };
+        let pairs = proof.news.iter().flat_map(|&new| proof.olds.iter().map(move |&old| (old, new)));
+        let (mut changed, others): (Vec<_>, Vec<_>) = pairs
+            .filter(|&(old, new)| !proof.is_harmless(old, new))
+            .partition(|&(old, new)| proof.is_changed(old, new));
+        changed.dedup_by(|one, other| std::ptr::eq(one.1, other.1));
+        if !changed.is_empty() {
+            return changed.into_iter().map(|(old, new)| changed_effect(old, new)).collect();
+        }
+        let closest = others.into_iter().min_by_key(|(old, new)| old.target != new.target);
+        closest.map(|(old, new)| proof.other_way(old, new)).or_else(|| proof.new_failure()).into_iter().collect()
+    }
+}
+
+impl Proof<'_, '_> {
+    /// Whether a first try may have one of these effects, and its repeat the other.
+    fn is_harmless(&self, old: &Effect, new: &Effect) -> bool {
+        if self.after.has_once(old.once) && self.before.has_once(new.once) {
+            // A repeat makes neither. But another workflow may have made the same increment.
+            return !self.is_changed(old, new) || self.is_of_one_workflow(old, new);
+        }
+        self.is_one_level(old, new) || self.is_never_seen_with(old, new)
+    }
+
+    /// Whether one stores something else in place of the other.
+    fn is_changed(&self, old: &Effect, new: &Effect) -> bool {
+        old.target == new.target && self.after.lacks(old) && self.before.lacks(new)
+    }
+
+    /// Whether no workflow, of either version, can make what another one makes with one of these.
+    fn is_of_one_workflow(&self, old: &Effect, new: &Effect) -> bool {
+        let (Some(was), Some(now)) = (&old.parts, &new.parts) else {
+            return [old, new].iter().flat_map(|it| &it.parts).all(|it| it.has_all_of_its_once());
+        };
+        let [one, other] = self.versions.identities_of([old.step, new.step]).expect("an increment has an identity");
+        let is_shared = |own: &Identity, all: &[Identity]| all.iter().any(|it| own.is_shared_with(it));
+        let [olds, news] = &self.versions.identities;
+        was.has_all_of_its_once()
+            && now.has_all_of_its_once()
+            && (was.has_its_once_where(now) || !one.can_equal(other))
+            && !is_shared(one, olds)
+            && !is_shared(other, news)
+    }
+
+    /// Whether both raise one place of a `Max`, a `Min` or a `Flag`, so that the greater stays.
+    fn is_one_level(&self, old: &Effect, new: &Effect) -> bool {
+        let is_single = |it: &Effect| it.level.is_some_and(|it| !it.has_loop) && it.rules.is_empty();
+        is_single(old) && is_single(new) && old.is_like(new) && old.has_way_of(new)
+    }
+
+    /// Whether one state takes the place of another, and no version looks at both.
+    fn is_never_seen_with(&self, old: &Effect, new: &Effect) -> bool {
+        let is_used = |states: &BTreeSet<u64>, it: &Effect| it.state.is_some_and(|state| states.contains(&state));
+        old.state.is_some()
+            && new.state.is_some()
+            && !self.has_rival(old, &self.news)
+            && !self.has_rival(new, &self.olds)
+            && !self.versions.states_in_use.iter().any(|states| is_used(states, old) && is_used(states, new))
+    }
+
+    /// Whether the other version has an unmatched effect on the same target, which a repeat can meet.
+    fn has_rival(&self, own: &Effect, others: &[&Effect]) -> bool {
+        let is_shielded = |it: &Effect| self.before.has_once(it.once) && self.after.has_once(it.once);
+        others.iter().any(|it| it.target == own.target && !(is_shielded(it) && is_shielded(own)))
+    }
+
+    /// If the new version does less, it may not refuse a request for which the old one had an effect.
+    fn new_failure(&self) -> Option<Diagnostic> {
+        let is_dropped =
+            |old: &&Effect| !self.after.has_once(old.once) && !self.news.iter().any(|new| self.is_one_level(old, new));
+        self.olds.iter().copied().find(is_dropped)?;
+        let new = self.after.failures.iter().filter(|it| !self.before.has_once(it.once)).find(|new| {
+            !self.before.failures.iter().any(|old| old.digest == new.digest && old.way.follows_from(&new.way))
+        })?;
+        let error = Diagnostic::new(ANOTHER_WAY, new.span, "the old version does not refuse these requests").explain(
+            "It has an effect that this version lacks, so a repeat could be refused after it has taken effect.",
+        );
+        Some(error.hint(NEW_REQUEST))
+    }
+
+    fn other_way(&self, old: &Effect, new: &Effect) -> Diagnostic {
+        if old.target == new.target && !old.has_way_of(new) {
+            let error = match new.way.guards.iter().find(|(guard, _)| !old.way.passed.contains(guard)) {
+                Some((_, &span)) => Diagnostic::new(ANOTHER_WAY, span, "this is not as it was")
+                    .also(new.span, "and it decides whether the request comes here"),
+                None => Diagnostic::new(ANOTHER_WAY, new.span, "the old version has another test on the way here"),
+            };
+            let error = error.explain("It could be refused after it has taken effect, or take effect in a second way.");
+            return error.hint(format!(
+                "change only tests, arms and arithmetic that follow a `once` which the request had; or {NEW_REQUEST}"
+            ));
+        }
+        let error = if self.has_rival(old, &self.news) || self.has_rival(new, &self.olds) {
+            Diagnostic::new(ANOTHER_WAY, new.span, "the old version has another test or value here")
+                .explain("That is not all that differs, so the first try could set one thing, and its repeat another.")
+        } else {
+            let title = "a repeat of this request could take effect in a second place";
+            Diagnostic::new(title, new.span, "the old version has another effect instead")
+                .explain("That one keeps what the first try has put there, and both are in use.")
+        };
+        error.hint(NEW_REQUEST)
+    }
+}
+
+fn changed_effect(old: &Effect, new: &Effect) -> Diagnostic {
+    if new.target == u64::from(new.step) {
+        let label = "the same bytes give this another key or identity";
+        let error = Diagnostic::new("a repeat of this request could run a second time", new.span, label).explain(
+            "A parameter has another name, type or place, or has become a claim, but a client sends the same bytes again.",
+        );
+        return error.hint(format!("put the parameter back; or {NEW_REQUEST}"));
+    }
+    if old.kind != new.kind {
+        return Diagnostic::new(COUNTED_TWICE, new.span, "its identity would be stored in another way")
+            .explain("Identities are stored with the number of their type, and this state has gained or lost a type of identity.")
+            .hint("give each `by` of this state a type that it had, as in `by \"refund/{id}\"` for a text, and keep one of each");
+    }
+    let (title, why) = match new.is_counted {
+        true => {
+            (COUNTED_TWICE, "A counter knows a repeat by its key, identity and amount, whichever request makes it.")
+        }
+        false if new.level.is_some() => (
+            "a repeat of this request could leave a second entry",
+            "A `Max`, a `Min` or a `Flag` takes a repeat in only under the same key, and the same entries of its maps.",
+        ),
+        false => (
+            "a repeat of this request could leave a second element",
+            "A set knows a repeat only by its being the same element.",
+        ),
+    };
+    Diagnostic::new(title, new.span, "the old version merges something else for the same request")
+        .explain(why)
+        .hint(NEW_REQUEST)
+}
+
+fn states_in_use(program: &Program) -> BTreeSet<u64> {
+    let looked_at = |step: &Step| match step.op {
+        Op::Read { state, .. } | Op::Close { state, .. } | Op::Seal { state, .. } => Some(state),
+        Op::Take { state, .. } | Op::Fold { state, .. } => Some(state),
+        _ => None,
+    };
+    let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+    let states = steps.filter_map(looked_at).chain(program.rules.iter().map(|rule| rule.state));
+    states.map(|state| text(program.first_name_of_state(state))).collect()
+}

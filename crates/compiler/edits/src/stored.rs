@@ -1,0 +1,148 @@
+//! What an edit does to the facts that are stored, though nobody repeats anything. So no consent waives these errors.
+
+use std::collections::BTreeSet;
+
+use becalm_ir::{Program, Rule, StepId};
+use becalm_syntax::Diagnostic;
+
+use crate::effects::{Effect, Effects, effects};
+use crate::identities::misplaced;
+use crate::meaning::Meanings;
+use crate::proof::Versions;
+use crate::requests::{Declared, Pair, compared};
+
+/// How `new` could count again what `old` has stored, or take something new for that. What a version `between` the two has
+/// brought about already is left out.
+pub fn harms(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnostic> {
+    let mut errors = misplaced(old, between, new);
+    let mut moved = reordered(old, new);
+    for later in between {
+        let settled = if moved.is_empty() { break } else { reordered(old, later) };
+        moved.retain(|(step, _)| settled.iter().all(|it| it.0 != *step));
+    }
+    errors.extend(moved.into_iter().map(|it| it.1).filter(|_| errors.is_empty()).collect::<Vec<_>>());
+    errors.extend(derived_again(old, between, new));
+    errors.extend(between.is_empty().then(|| changed_rules(old, new)).into_iter().flatten());
+    errors
+}
+
+/// An error for each old step whose identity now has its parts in another order, as `[y, x]` has those of `[x, y]`.
+fn reordered(old: &Program, new: &Program) -> Vec<(StepId, Diagnostic)> {
+    let (versions, mut errors) = (Versions::new(old, new), Vec::new());
+    for (_, before, after) in compared(old, new, effects) {
+        for (was, now) in before.merges.iter().flat_map(|was| after.merges.iter().map(move |now| (was, now))) {
+            let Some((old_parts, parts)) = was.parts.as_ref().zip(now.parts.as_ref()) else { continue };
+            if after.lacks(was)
+                && before.lacks(now)
+                && parts.is_reordered(old_parts)
+                && versions.identities_of([was.step, now.step]).is_some_and(|[was, now]| was.can_equal(now))
+            {
+                let label = "the parts of this identity have changed places";
+                let error = Diagnostic::new("a new increment could be taken for a stored one", now.span, label)
+                    .explain("Identities are stored without names, so `[2, 1]` would now pass for what was `[1, 2]`.");
+                errors.push((was.step, error.hint("put them back in their order; or count in a new state")));
+            }
+        }
+    }
+    errors
+}
+
+/// Each rule, with its digest.
+fn digests_of_rules<'a>(program: &'a Program, mut meanings: Meanings<'a>) -> impl Iterator<Item = (&'a Rule, u64)> {
+    program.rules.iter().map(move |rule| (rule, meanings.rule(rule)))
+}
+
+/// A rule's clause has a digest that two rules can share. A rule that changes runs again on every key, so it must be exactly as it was.
+fn changed_rules(old: &Program, new: &Program) -> Vec<Diagnostic> {
+    let both = |program| {
+        let exact = digests_of_rules(program, Meanings::exact(program)).map(|it| it.1);
+        Vec::from_iter(digests_of_rules(program, Meanings::new(program)).zip(exact))
+    };
+    let (olds, news) = (both(old), both(new));
+    let lost = olds.iter().filter(|(_, exact)| news.iter().all(|it| it.1 != *exact));
+    let changed = lost.filter_map(|((_, digest), _)| news.iter().find(|it| it.0.1 == *digest));
+    let error = |rule: &Rule| {
+        let [from, into] = [rule.state, rule.merge.state].map(|it| new.first_name_of_state(it));
+        Diagnostic::new(
+            format!("a rule from `{from}` into state `{into}` was changed"),
+            rule.span,
+            "this stores other bytes",
+        )
+        .explain("What the old rule has derived would stay, and this one would derive it again.")
+        .hint(format!(
+            "put the rule and its types back; or derive a state with a new name, and write `retired state {into}`"
+        ))
+    };
+    changed.map(|it| error(it.0.0)).collect()
+}
+
+/// A new rule runs on all that is stored. If it takes the place of a merge, it must derive the very facts that the merge has left.
+fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnostic> {
+    let earlier = [old].into_iter().chain(between.iter().copied());
+    let known = BTreeSet::from_iter(earlier.flat_map(|it| digests_of_rules(it, Meanings::new(it))).map(|it| it.1));
+    let added =
+        Vec::from_iter(digests_of_rules(new, Meanings::new(new)).filter(|it| !known.contains(&it.1)).map(|it| it.0));
+    if added.is_empty() {
+        return Vec::new();
+    }
+    let requests = with_new_rules(old, new);
+    let mut errors = Vec::new();
+    for (index, (stored, _)) in requests.iter().enumerate() {
+        let added_rule = |it: &Effect| added.iter().find(|rule| it.rules.contains(&rule.id));
+        let is_stored =
+            |derived: &Effect| stored.merges.iter().any(|it| added_rule(it).is_none() && it.is_like(derived));
+        for (derived, rule) in
+            stored.merges.iter().filter(|it| !is_stored(it)).filter_map(|it| Some((it, added_rule(it)?)))
+        {
+            let replaces_a_merge = |(other, (before, after)): (usize, &(Effects, Effects))| {
+                let is_own = other == index;
+                (is_own || derived.level.is_none())
+                    && has_lost(before, after, derived.target, is_own && between.is_empty())
+            };
+            errors.extend(requests.iter().enumerate().any(replaces_a_merge).then(|| {
+                Diagnostic::new("what is stored could be counted twice", rule.span, "this new rule also runs on every stored key")
+                    .explain("An earlier version has merged into the same state directly, and this rule is not shown to derive the very same facts. So the state would keep both.")
+                    .hint("have the rule make the very same fact as that merge, through a set; or derive a state with a new name")
+            }));
+        }
+    }
+    errors.dedup();
+    errors
+}
+
+/// Whether the new version of a request has lost a merge into a target, and no rule derives the facts of that. If `is_strict`, a
+/// merge that has only changed is lost too.
+fn has_lost(before: &Effects, after: &Effects, target: u64, is_strict: bool) -> bool {
+    // The merges whose facts no rule derives too.
+    fn direct(effects: &Effects, target: u64) -> Vec<&Effect> {
+        let is_derived = |own: &Effect| effects.merges.iter().any(|it| !it.rules.is_empty() && it.is_like(own));
+        effects.merges.iter().filter(|it| it.target == target && !is_derived(it)).collect()
+    }
+    let (olds, news) = (direct(before, target), direct(after, target));
+    let is_lost = |old: &&Effect| !after.merges.iter().any(|it| it.is_like(old) && it.way.follows_from(&old.way));
+    olds.iter().any(is_lost) && (is_strict || news.len() < olds.len())
+}
+
+/// The effects of each old request, and those of the new one that takes its place, if any. Both have the rules of `new`.
+fn with_new_rules(old: &Program, new: &Program) -> Vec<(Effects, Effects)> {
+    let mut pairs = Vec::from_iter(compared(old, new, effects));
+    pairs.sort_by_key(|it| !it.0.has_one_name());
+    let (mut own, mut rules) = (Meanings::simplifying(old, old), Meanings::simplifying(new, old));
+    let both = old.requests.iter().map(|request| {
+        let (mut before, mut after) = match pairs.iter().position(|it| std::ptr::eq(it.0.old.request, request)) {
+            Some(index) => {
+                let (_, before, after) = pairs.remove(index);
+                (before, after)
+            }
+            None => {
+                let gone = Declared { program: old, request };
+                Pair::of_one(gone).digest_old(&mut own);
+                (effects(gone, &mut own), Effects::default())
+            }
+        };
+        before.follow_rules(old, new, &mut rules);
+        after.follow_rules(new, new, &mut rules);
+        (before, after)
+    });
+    both.collect()
+}
