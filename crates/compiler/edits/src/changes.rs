@@ -5,7 +5,7 @@ use becalm_ir::{Op, Program, Request};
 use crate::Edition;
 use crate::clauses::{Bound, Topic};
 use crate::meaning::Meanings;
-use crate::requests::same_route;
+use crate::requests::{Declared, Pair, same_route};
 
 /// One sentence for each change.
 pub fn changes(old: &Edition, new: &Edition) -> Vec<String> {
@@ -81,6 +81,9 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
     };
     let mut onces = after.flow.all_steps().into_iter().filter(|it| matches!(it.op, Op::Once { .. }));
     let is_edited = onces.any(|once| old.workflows.get(&once.id).is_some_and(|it| *it != new.workflows[&once.id]));
+    let [was, now] = [(old, before), (new, after)].map(|(it, request)| Declared { program: it.program, request });
+    let assumes_an_absent_field =
+        same_route(before, after) && Pair { old: was, new: now, overlaps: true }.assumes_an_absent_field();
     let changes = [
         (before.name != after.name, "has a new name, and keeps its answers"),
         (!same_route(before, after), "has another route: clients of the old one will get 404"),
@@ -91,6 +94,10 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
         (
             params(old.program, before) != params(new.program, after),
             "has other parameters: a request that does not fit them will get 400, even if it is a repeat",
+        ),
+        (
+            assumes_an_absent_field,
+            "reads a new `Option`: repeats were judged as if no client had sent that field before this edit",
         ),
         (is_edited, "has another workflow: those in flight finish as they began, and stored answers stay"),
     ];

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Clause, End, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
+use becalm_ir::{Clause, End, Flow, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
 
 use crate::bytes::Scope;
 use crate::identities::kind_of_identity;
@@ -220,44 +220,47 @@ pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings)
             }
             _ => {}
         }
-        let is_last = |flow: &becalm_ir::Flow| flow.steps.last().is_some_and(|it| it.id == step.id);
-        let own_flow = steps.iter().rev().find_map(|&(step, arm)| Some(&step.arms[arm?].flow)).unwrap_or(&request.flow);
-        let empty_arms = step.arms.iter().enumerate().filter(|it| it.1.flow.steps.is_empty());
-        let ends = empty_arms.map(|(index, arm)| (Some(index), &arm.flow.end));
-        let ends = ends.chain(is_last(own_flow).then_some((None, &own_flow.end)));
-        effects.failures.extend(failures(step, steps, ends, meanings));
     });
-    if let ([], End::Error { span, .. }) = (&request.flow.steps[..], &request.flow.end) {
-        let way = Way { guards: Guards::new(), passed: BTreeSet::new() };
-        effects.failures.push(Failure { digest: None, once: None, way, span: *span });
-    }
+    note_failures(&request.flow, &mut Vec::new(), meanings, &mut effects.failures);
     effects
 }
 
-/// The runtime errors of a step, and the `error`s among the `ends` that directly follow it or one of its arms.
-fn failures<'a>(
-    step: &'a Step,
-    steps: &Steps<'a>,
-    ends: impl Iterator<Item = (Option<usize>, &'a End)>,
-    meanings: &Meanings,
-) -> Vec<Failure> {
-    let failure = |digest, steps: &Steps, span| {
-        // A request is refused whichever runtime error comes first, so only tests lead here.
-        let guards = || turns(steps, false, meanings);
-        is_reached(steps, meanings).then(|| {
-            let way = Way { guards: guards(), passed: steps.iter().map(|it| way_out(it, meanings)).collect() };
-            Failure { digest, once: once_on(steps).map(|it| it.id), way, span }
-        })
+/// Adds the failures of a flow, to which these steps lead.
+fn note_failures<'a>(
+    flow: &'a Flow,
+    steps: &mut Vec<(&'a Step, Option<usize>)>,
+    meanings: &mut Meanings,
+    all: &mut Vec<Failure>,
+) {
+    // A request is refused whichever runtime error comes first, so only tests lead to a failure.
+    let failure = |digest, span, steps: &Steps, meanings: &Meanings| {
+        let passed = steps.iter().map(|it| way_out(it, meanings)).collect();
+        let way = Way { guards: turns(steps, false, meanings), passed };
+        Failure { digest, once: once_on(steps).map(|it| it.id), way, span }
     };
-    let own = Vec::from_iter(steps.iter().copied().chain([(step, None)]));
-    let mut all = Vec::new();
-    for (digest, span) in risks(&own, steps.len(), meanings) {
-        all.extend(failure(Some(digest), steps, span));
+    if !is_reached(steps, meanings) {
+        return;
     }
-    for (arm, end) in ends.filter(|it| matches!(it.1, End::Error { .. })) {
-        all.extend(failure(None, &[steps, &[(step, arm)]].concat(), end.span()));
+    let before = steps.len();
+    for step in &flow.steps {
+        let own = risks(&[steps, &[(step, None)][..]].concat(), steps.len(), meanings);
+        all.extend(own.into_iter().map(|(digest, span)| failure(Some(digest), span, steps, meanings)));
+        for (index, arm) in step.arms.iter().enumerate() {
+            steps.push((step, Some(index)));
+            note_failures(&arm.flow, steps, meanings, all);
+            steps.pop();
+        }
+        steps.push((step, None));
     }
-    all
+    match &flow.end {
+        End::Error { span, .. } => all.push(failure(None, *span, steps, meanings)),
+        End::Reply { body, .. } => {
+            let risks = meanings.risks_of(body).into_iter();
+            all.extend(risks.map(|risk| failure(Some(risk.digest), risk.span, steps, meanings)));
+        }
+        End::Done { .. } => {}
+    }
+    steps.truncate(before);
 }
 
 /// Whether no step on the way is known to turn every repeat from its arm.

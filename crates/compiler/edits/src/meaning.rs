@@ -185,6 +185,13 @@ impl<'a> Meanings<'a> {
         self.risks.insert(step.id, std::mem::take(&mut self.present_risks));
     }
 
+    /// The operations of an expression that may be runtime errors.
+    pub fn risks_of(&mut self, expr: &Expr) -> Vec<Risk> {
+        self.present_risks.clear();
+        self.expr(expr);
+        std::mem::take(&mut self.present_risks)
+    }
+
     fn path(&mut self, path: &[PathPart]) -> u64 {
         let part = |part: &PathPart| match part {
             PathPart::Field(index) => *index as u64,

@@ -115,9 +115,7 @@ impl Proof<'_, '_> {
 
     /// If the new version does less, it may not refuse a request for which the old one had an effect.
     fn new_failure(&self) -> Option<Diagnostic> {
-        let is_dropped =
-            |old: &&Effect| !self.after.has_once(old.once) && !self.news.iter().any(|new| self.is_one_level(old, new));
-        self.olds.iter().copied().find(is_dropped)?;
+        self.olds.iter().find(|old| !self.after.has_once(old.once))?;
         let new = self.after.failures.iter().filter(|it| !self.before.has_once(it.once)).find(|new| {
             !self.before.failures.iter().any(|old| old.digest == new.digest && old.way.follows_from(&new.way))
         })?;

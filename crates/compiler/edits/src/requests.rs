@@ -194,6 +194,19 @@ impl<'a> Pair<'a> {
         overlaps && (self.stricter_param().is_some() || old.request.params.iter().any(is_dropped))
     }
 
+    /// Whether the new request reads a field that is taken to be absent from the repeats of the old one.
+    pub fn assumes_an_absent_field(self) -> bool {
+        let back = Pair { old: self.new, new: self.old, ..self };
+        let is_new = |&id: &VarId| {
+            matches!(self.new.place_of(id, self.overlaps), Place::Field(_))
+                && self.counterpart(id).is_none_or(|it| back.drops_a_field(self.new.type_of(id), self.old.type_of(it)))
+        };
+        self.old.request.flow.all_steps().iter().any(|it| matches!(it.op, Op::Once { .. } | Op::Merge(_)))
+            && self.new.request.signature.is_none()
+            && self.stricter_param().is_none()
+            && self.new.request.params.iter().any(is_new)
+    }
+
     fn drops_a_field(self, old: &Type, new: &Type) -> bool {
         let drops = |old: &Type, new: Option<&Type>| new.is_none_or(|new| self.drops_a_field(old, new));
         match (old, new) {

@@ -4,16 +4,22 @@
 mod credentials;
 #[path = "edits/generated.rs"]
 mod generated;
+#[path = "edits/harms.rs"]
+mod harms;
 #[path = "edits/in_flight.rs"]
 mod in_flight;
 #[path = "edits/numbers.rs"]
 mod numbers;
+#[path = "edits/proofs.rs"]
+mod proofs;
 #[path = "edits/refused_repeats.rs"]
 mod refused_repeats;
 #[path = "edits/repeats.rs"]
 mod repeats;
 #[path = "edits/same_bytes.rs"]
 mod same_bytes;
+#[path = "edits/stored_facts.rs"]
+mod stored_facts;
 
 use becalm_edits::Terms;
 use becalm_emit::{Passes, Source};

@@ -22,6 +22,7 @@ mod pages;
 mod shared;
 mod time;
 mod tokens;
+pub mod tree;
 mod types;
 mod webhooks;
 

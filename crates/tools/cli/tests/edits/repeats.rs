@@ -63,7 +63,7 @@ fn an_edit_after_which_the_same_bytes_do_the_same_needs_no_consent() {
         ("tip: Int }) }", "tip: Int }), urgent }"),
         ("times: Int(1..9);;merge times", "times: Option<Int(1..9)>;;merge times ?? 1"),
         ("offer(;;/usd/;;\"usd\"", "offer(currency: Text, ;;/{currency}/;;currency"),
-        ("merge bid into", "merge bid + 1 into"),
+        ("merge bid into", "merge bid / 2 + 1 into"),
         ("merge text into notes[fund]", "merge text into notes[fund] |> merge \"short\" into notes[fund]"),
         ("  |> call charge(cents)", "  |> if cents > 500 => reply 0\n  |> call charge(cents)"),
         ("id: Text, times", "team: Option<Text> from \"team\", id: Text, times"),
@@ -101,9 +101,7 @@ fn an_edit_after_which_the_same_bytes_could_do_otherwise_needs_consent() {
         ("till: Text", "desk was till: Text", "could get 400"),
         ("{ slow,", "{ calm was slow,", "could get 400"),
         ("number: Int }", "number: Int, branch: Option<Text> }", "counted twice"),
-        ("till: Text, number: Int", "number: Int, till: Text", "counted twice"),
-        ("till: Text, number: Int", "number: Int", "counted twice"),
-        ("id: Text, times", "id: Option<Text>, times", "counted twice"),
+        ("merge bid into", "merge bid + 1 into", "another way"),
         (
             "id: Text, times;;points[user]",
             "team: Option<Text> from \"team\", id: Text, times;;points[team ?? user]",
@@ -125,6 +123,19 @@ fn an_edit_after_which_the_same_bytes_could_do_otherwise_needs_consent() {
         assert_eq!(refusals(PROGRAM, &after, accepting()), "", "{new}");
     }
     assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn consent_does_not_cover_an_identity_that_can_have_the_bytes_of_a_stored_one() {
+    for edit in [
+        ("till: Text, number: Int", "number: Int, till: Text"),
+        ("till: Text, number: Int", "number: Int"),
+        ("id: Text, times", "id: Option<Text>, times"),
+    ] {
+        let after = edited(PROGRAM, edit);
+        assert!(refusals(PROGRAM, &after, Terms::default()).contains("counted twice"), "{edit:?}");
+        assert!(refusals(PROGRAM, &after, accepting()).contains("taken for a stored one"), "{edit:?}");
+    }
 }
 
 #[test]

@@ -1,0 +1,164 @@
+//! Edits whose versions look alike, but do something else with the same bytes. Each needs consent.
+
+use becalm_edits::Terms;
+
+use crate::{edited, refusals};
+
+const HEAD: &str = r#"
+setting secret: Secret
+enum Kind { gift, loan, refund }
+role Fund by fund: Text, replicas 3
+state unused at Fund: Bounded
+state raised at Fund: Counter
+state till at Fund: Counter
+state best at Fund: Max<Int>
+state orders at Fund: Set<{ id: Text, skus: List<Text> }>
+request show(fund: Text) = GET "/funds/{fund}"
+show |> read raised[fund] as one |> read till[fund] as other |> reply so far { one, other }
+"#;
+pub const ONCE: &str = r#"once id at Fund[fund] ordered "the first counts""#;
+
+/// Both versions of a text in which `«old¦new»` stands wherever they differ.
+pub fn versions(text: &str) -> [String; 2] {
+    [0, 1].map(|side| {
+        let parts = text.split(['«', '»']).enumerate();
+        parts.map(|(index, part)| if index % 2 == 0 { part } else { part.split('¦').nth(side).unwrap() }).collect()
+    })
+}
+
+/// What is said of an edit of a request with these further parameters and these steps. Consent must waive it.
+fn said(params: &str, steps: &str, items: &str) -> String {
+    let request = format!("request give(fund: Text, id: Text, cents: Int(1..999){params}) = POST \"/give\"");
+    let [old, new] = versions(&format!("{HEAD}{request}\ngive\n  |> {steps}\n  |> reply {{}}\n{items}"));
+    assert_eq!(refusals(&old, &new, Terms { accepts_repeats: true, ..Terms::default() }), "", "{steps}");
+    refusals(&old, &new, Terms::default())
+}
+
+#[test]
+fn the_same_merge_in_another_arm_does_not_stand_in_for_one_that_has_moved() {
+    let [raised, till] = ["raised", "till"].map(|it| format!("merge cents into {it}[fund] by id"));
+    let service =
+        r#"service pay(cents: Int) = POST "http://bank" { json { cents } retry for 1 day answer 200 paid: {} }"#;
+    for arm in [raised.clone(), format!("{ONCE} |> call pay(cents) as paid")] {
+        let steps = format!(
+            "if kind == gift => {raised} |> reply {{}}\n  |> if kind == loan => «{till}¦{arm}» |> reply {{}}\n  |> {till}"
+        );
+        assert!(said(", kind: Kind", &steps, service).contains("in a second place"), "{arm}");
+    }
+    let steps = format!("«{till} |> ¦»if cents > 5 => «{raised} |> ¦{till} |> »reply {{}}\n  |> {raised}");
+    assert_ne!(said("", &steps, ""), "");
+}
+
+#[test]
+fn a_test_after_a_once_counts_if_a_merge_before_it_is_new() {
+    let steps = format!(
+        "«¦merge cents into till[fund] by id |> »{ONCE}\n  |> if cents > «5¦2» => reply {{}}\n  |> merge cents into raised[fund] by id"
+    );
+    assert_ne!(said("", &steps, ""), "");
+    assert_eq!(said("", &steps.replace("«5¦2»", "5"), ""), "");
+}
+
+#[test]
+fn an_arm_that_a_constant_variant_takes_is_compared() {
+    for (pattern, is_taken) in [("gift", false), ("loan", true), ("refund", true)] {
+        let steps = format!("let {pattern} = gift else => merge «¦2 * »cents into raised[fund] by id |> reply {{}}");
+        assert_eq!(said("", &steps, "").contains("counted twice"), is_taken, "{pattern}");
+    }
+}
+
+#[test]
+fn an_enum_is_not_taken_for_an_option() {
+    let items = "«type Part = Option<Int>¦enum Part { whole, instalment(Int) }»
+        fn part(n: Int) -> Part = if n == 1 then «none¦whole» else «some¦instalment»(n)";
+    assert!(said("", "merge 1 into raised[fund] by { id, part: part(cents) }", items).contains("counted twice"));
+}
+
+#[test]
+fn parameters_with_no_fields_are_told_apart() {
+    for (ty, test) in [
+        ("Option<{}>", "X == none"),
+        ("Option<{}>", "[X] == [a]"),
+        ("Set<{}>", "X == a"),
+        ("{ it: Option<{}> }", "[X] == [a]"),
+        ("Map<{}, {}>", "X == a"),
+    ] {
+        let steps = format!("merge (if {} then 1 else 2) into raised[fund] by id", test.replace('X', "«a¦b»"));
+        assert!(said(&format!(", a: {ty}, b: {ty}"), &steps, "").contains("counted twice"), "{ty}");
+    }
+}
+
+#[test]
+fn a_loop_that_a_let_hoists_keeps_its_own_variable() {
+    let steps = "«¦let skus = [line.sku for line in lines] |> »merge { id, skus: «[line.sku for other in lines]¦skus» } \
+        into orders[line.sku] for line in lines";
+    assert!(said(", lines: List<{ sku: Text }>", steps, "").contains("second element"));
+}
+
+#[test]
+fn a_sealed_record_of_lattices_that_is_an_identity_gains_a_field_only_with_consent() {
+    let items = "state box at Fund: { all: Set<Int>«¦, more: Flag» } sealed with Int";
+    let steps =
+        |by| format!("read box[fund] as it\n    else sealed(_) => merge 1 into raised[fund] by {by} |> reply {{}}");
+    assert!(said("", &steps("it"), items).contains("counted twice"));
+    assert_eq!(said("", &steps("it.all"), items), "");
+}
+
+#[test]
+fn a_webhook_may_have_had_a_new_field_all_along() {
+    let said = |signature: &str, amount: &str| {
+        let [old, new] = versions(&format!(
+            r#"{HEAD}request paid(fund: Text, id: Text, it: {{ cents: Int(0..99)«¦, fee: Option<Int(0..9)>» }}«¦, tip: Option<Int(0..9)>») =
+              POST "/events" {signature}
+            paid |> merge it.cents«¦{amount}» into raised[fund] by id |> reply {{}}"#
+        ));
+        refusals(&old, &new, Terms::default())
+    };
+    for amount in [" + (tip ?? 0)", " + (it.fee ?? 0)"] {
+        assert!(said("signed by secret as github", amount).contains("counted twice"), "{amount}");
+        assert_eq!(said("", amount), "");
+    }
+    assert_eq!(said("signed by secret as github", ""), "");
+}
+
+#[test]
+fn a_map_keeps_the_form_of_its_json() {
+    let merge = "merge cents into raised[fund] by id";
+    assert!(said(", tags: Map<«Text¦Option<Text>», Int>", merge, "").contains("could get 400"));
+    assert_eq!(said(", tags: Map<«Int¦Option<Int>», Int>", merge, ""), "");
+}
+
+#[test]
+fn arithmetic_that_can_fail_in_a_merge_or_in_place_of_one_needs_consent() {
+    for steps in [
+        "merge any«¦ + 1» into best[fund]",
+        "«merge cents into raised[fund] by id¦let part = any * 2»",
+        "«merge cents into raised[fund] by id¦if cents > 5 => error 402 \"no\" \"No.\"»",
+    ] {
+        assert!(said(", any: Int", steps, "").contains("another way"), "{steps}");
+    }
+    let removed = "let part = any * 2\n  |> if cents > 5 => error 402 \"no\" \"No.\"«\n  |> merge cents into raised[fund] by id¦»";
+    assert_eq!(said(", any: Int", removed, ""), "");
+}
+
+#[test]
+fn a_merge_after_a_once_changes_freely_only_if_no_other_workflow_can_make_it() {
+    let once = |by: &str| {
+        let once = edited(ONCE, ("once id", "once id, line"));
+        format!("{once} |> merge «1¦2» into raised[fund] by {by}")
+    };
+    for (by, is_own) in [(r#""{id}{line}""#, false), (r#""{id}/{line}""#, true), ("{ id, line }", true), ("id", false)]
+    {
+        assert_eq!(said(", line: Int", &once(by), "").is_empty(), is_own, "{by}");
+    }
+    let other = |by: &str| {
+        format!(
+            "request tell(fund: Text, id: Text) = POST \"/tell\"\ntell |> {ONCE} |> merge 1 into raised[fund] by {by} |> reply {{}}"
+        )
+    };
+    let steps = format!("{ONCE} |> merge «1¦2» into raised[fund] by \"gift/{{id}}\"");
+    assert!(said("", &steps, &other("\"gift/{id}\"")).contains("counted twice"));
+    assert_eq!(said("", &steps, &other("\"told/{id}\"")), "");
+    assert!(
+        said("", &format!("{ONCE} |> merge 1 into raised[fund] by «id¦\"gift/{{id}}\"»"), "").contains("counted twice")
+    );
+}

@@ -1,0 +1,145 @@
+//! No edit counts again what is stored, or takes something new for that, whatever the operator accepts.
+
+use becalm_edits::Terms;
+
+use crate::proofs::{ONCE, versions};
+use crate::refusals;
+
+const HEAD: &str = "role Fund by fund: Text, replicas 3  state unused at Fund: Bounded  state raised at Fund: Counter
+    state gifts at Fund: Set<{ id: Text, cents: Int }>\n";
+const TAKEN: &str = "could be taken for a stored one";
+
+fn request(name: &str, params: &str, steps: &str) -> String {
+    format!("request {name}(fund: Text, {params}) = POST \"/{name}\"\n{name} |> {steps} |> reply {{}}\n")
+}
+
+/// A request that counts once for each `id`.
+fn counting(name: &str, params: &str, by: &str) -> String {
+    request(name, params, &format!("{ONCE} |> merge 1 into raised[fund] by {by}"))
+}
+
+fn said(text: &str) -> String {
+    let [old, new] = versions(&format!("{HEAD}{text}"));
+    refusals(&old, &new, Terms { accepts_repeats: true, is_at_once: true, ..Terms::default() })
+}
+
+/// Whether the last of three versions is refused on account of the first.
+fn is_refused_after(texts: [&str; 3]) -> bool {
+    let [first, served, new] = texts.map(|it| becalm_resolve::resolve(&format!("{HEAD}{it}")).unwrap());
+    !becalm_edits::harms_to_stored_facts(&first, &[&served], &new).is_empty()
+}
+
+#[test]
+fn identities_of_two_types_may_have_no_bytes_in_common() {
+    let enums = "enum Channel { web, app }\n";
+    for (params, by, can_collide) in [
+        ("id: Int", "{ channel: «1¦app», id }", true),
+        ("id: Int", "{ channel: «2¦app», id }", false),
+        ("id: Int, n: Int(0..9), c: Channel", "{ channel: «n¦c», id }", true),
+        ("id: Int, n: Int(2..9), c: Channel", "{ channel: «n¦c», id }", false),
+        ("id: Int, b: Bool, o: Option<{}>", "{ id, is: «b¦o» }", true),
+        ("id: Int, o: Option<Int>, all: List<Int>", "{ id, more: «o¦all» }", true),
+        ("id: Int, t: Text, o: Option<Int>", "{ id, more: «t¦o» }", true),
+        ("id: Int, t: Text(1..9, \"a-z\"), o: Option<Int>", "{ id, more: «t¦o» }", false),
+        ("id: Text", "«id¦{ id, line: 1 }»", false),
+        ("id: Text", "«id¦{ line: 1, id }»", true),
+    ] {
+        assert_eq!(said(&(counting("sell", params, by) + enums)).contains(TAKEN), can_collide, "{by} of {params}");
+    }
+}
+
+#[test]
+fn variants_inside_a_payload_keep_their_places() {
+    let text = |channels: &str| {
+        let sale =
+            |channel| counting(&format!("{channel}_sale"), "id: Int", &format!("{{ source: sale({channel}), id }}"));
+        format!(
+            "enum Channel {{ {channels} }}  enum Source {{ sale(Channel), gift }}\n{}«¦{}»",
+            sale("web"),
+            sale("app")
+        )
+    };
+    assert!(said(&text("«¦app, »web, store")).contains(TAKEN));
+    assert_eq!(said(&text("web, store«¦, app»")), "");
+}
+
+#[test]
+fn no_request_takes_over_the_constants_of_another() {
+    let text = |web: &str, app: &str| {
+        let sale = |name, channel| counting(name, "id: Int", &format!("{{ channel: {channel}, id }}"));
+        sale("web", web) + &sale("app", app)
+    };
+    assert!(said(&text("«1¦0»", "«2¦1»")).contains(TAKEN));
+    assert_eq!(said(&text("«1¦3»", "«2¦4»")), "");
+}
+
+#[test]
+fn the_parts_of_an_identity_keep_their_order() {
+    for by in ["«[id, n]¦[n, id]»", "«{ a: id, b: n }¦{ a: n, b: id }»", "«\"{id}/{n}\"¦\"{n}/{id}\"»"] {
+        assert!(said(&counting("sell", "id: Int, n: Int", by)).contains(TAKEN), "{by}");
+    }
+}
+
+#[test]
+fn an_increment_that_two_requests_make_keeps_its_bytes() {
+    let cash = request("cash", "till: Int(0..9), n: Int(0..9)", "merge 1 into raised[fund] by { till, n }");
+    let reports =
+        |one: &str, other: &str| counting("returned", "id: Int", one) + &counting("notified", "id: Int", other);
+    for text in [format!("{}«¦{cash}»", reports("id", "id")), reports("«id¦{ id, n: 0 }»", "«id¦{ id, n: 0 }»")] {
+        assert!(said(&text).contains("another request or a rule has stored"), "{text}");
+    }
+    assert_eq!(said(&format!("{}«¦{cash}»", reports("[id, 0]", "[id, 1]"))), "");
+}
+
+#[test]
+fn a_variant_that_has_gone_leaves_its_place_to_no_other() {
+    let [first, second, third] = ["web, app", "web", "web, till"]
+        .map(|it| format!("enum Channel {{ {it} }}\n{}", counting("sell", "id: Int, c: Channel", "{ c, id }")));
+    assert!(is_refused_after([&first, &second, &third]));
+    assert!(!is_refused_after([&first, &second, &first]) && !is_refused_after([&first, &third, &third]));
+}
+
+const GIFT: &str = "id: Text, cents: Int(1..999)";
+const KEPT: &str = "merge { id, cents } into gifts[fund]";
+const COUNTED: &str = "merge cents into raised[fund] by id";
+
+fn rule(by: &str) -> String {
+    format!("watch gifts[fund] as all |> each gift in all |> merge gift.cents into raised[fund] by {by}\n")
+}
+
+#[test]
+fn a_rule_in_place_of_a_merge_derives_the_very_facts_that_are_stored() {
+    for first in ["", &format!("{ONCE} |> ")] {
+        let text = |by| request("give", GIFT, &format!("{first}{KEPT}« |> {COUNTED}¦»")) + &format!("«¦{}»", rule(by));
+        for by in ["gift", "\"gift/{gift.id}\""] {
+            assert!(said(&text(by)).contains("what is stored could be counted twice"), "{first}{by}");
+        }
+        assert_eq!(said(&text("gift.id")), "");
+    }
+    let apart =
+        format!("{}«{}¦{}»", request("give", GIFT, KEPT), request("count", GIFT, COUNTED), rule("\"{gift.id}!\""));
+    assert!(said(&apart).contains("what is stored could be counted twice"));
+    let beside =
+        request("give", GIFT, &format!("{KEPT} |> {COUNTED}")) + &format!("«¦{}»", rule("\"bonus/{gift.id}\""));
+    assert_eq!(said(&beside), "");
+}
+
+#[test]
+fn a_rule_is_judged_against_a_merge_that_an_earlier_edit_has_removed() {
+    let (first, second) = (request("give", GIFT, &format!("{KEPT} |> {COUNTED}")), request("give", GIFT, KEPT));
+    let [same, other] = ["gift.id", "gift"].map(|by| second.clone() + &rule(by));
+    assert!(is_refused_after([&first, &second, &other]));
+    assert!(!is_refused_after([&first, &second, &same]));
+    assert!(!is_refused_after([&first, &other, &other]), "the version that is served has that rule");
+}
+
+#[test]
+fn a_rule_keeps_the_bytes_of_its_identity() {
+    let text = request("give", GIFT, KEPT) + &rule("part(gift.id)");
+    for items in [
+        "«type Part = Option<Text>¦enum Part { whole, some_of(Text) }»  fn part(id: Text) -> Part = «some¦some_of»(id)",
+        "fn part(id: Text) -> { id: Text, n«: Option<Int>¦?: Int» } = { id, n: some(1) }",
+    ] {
+        assert!(said(&format!("{text}{items}")).contains("was changed"), "{items}");
+    }
+}
