@@ -19,6 +19,7 @@ const ANY: RangeInclusive<u8> = 0..=u8::MAX;
 type State = usize;
 
 /// A set of byte strings: those that lead from state 0 to the `end`.
+#[derive(PartialEq)]
 pub struct Bytes {
     /// The moves from each state. One that has no range reads no byte.
     moves: Vec<Vec<(Option<RangeInclusive<u8>>, State)>>,

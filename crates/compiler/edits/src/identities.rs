@@ -39,10 +39,10 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
         };
         // No version lets the two requests make one increment, but one now has the constants that the other had.
         let is_inherited = |old: &Identity| {
-            let heirs = Vec::from_iter(news.iter().filter(|it| it.request == old.request && it.target == old.target));
+            let mut heirs = news.iter().filter(|it| it.request == old.request && it.target == old.target).peekable();
             old.can_equal(new)
-                && !heirs.is_empty()
-                && !heirs.iter().any(|it| it.can_equal(new))
+                && heirs.peek().is_some()
+                && !heirs.any(|it| it.can_equal(new))
                 && !olds.iter().chain(&later).any(|it| it.request == new.request && it.can_equal(old))
         };
         if others.clone().any(is_taken_for) || olds.iter().any(is_inherited) {
@@ -56,7 +56,9 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
         };
         (judged.is_empty() && others.any(is_parted_from)).then(|| parted(new))
     };
-    news.iter().filter_map(error).collect()
+    let is_kept =
+        |new: &Identity| olds.iter().any(|it| it.step == new.step && it.is_stored_like(new) && it.stored == new.stored);
+    news.iter().filter(|it| !is_kept(it)).filter_map(error).collect()
 }
 
 /// Whether each merge that had the old type now has the new one, whose fields only have other names.

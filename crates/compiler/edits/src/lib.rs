@@ -123,12 +123,18 @@ pub struct Terms<'a> {
 
 /// Why `new` may not follow `old`, as errors in the text of `new`. There are none if it may.
 pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
+    refusals_after(old, &[], new, terms)
+}
+
+/// The [`refusals`] of `new`, without the harm to stored facts that a version `between` the two has done already.
+pub fn refusals_after(old: &Edition, between: &[&Program], new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     let mut errors = refusals::uncovered(old, new, terms.is_bygone);
     // The other tests take it that types have only grown.
     if errors.is_empty() {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
-        errors.extend((!terms.is_bygone).then(|| stored::harms(old.program, &[], new.program)).into_iter().flatten());
+        errors
+            .extend((!terms.is_bygone).then(|| stored::harms(old.program, between, new.program)).into_iter().flatten());
         errors.extend(onces::displaced(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));

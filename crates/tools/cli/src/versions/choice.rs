@@ -47,8 +47,15 @@ pub fn choose(
 ) -> Result<Earlier> {
     // An edit that some release has accepted already is not judged again.
     let is_new_edit = !terms.is_bygone && served.first().is_some_and(|it| version_of(it) != version_of(present));
-    for version in served.iter().filter(|it| version_of(it) != version_of(present)) {
-        if terms.is_bygone { allow_carrying(version, present) } else { allow_edit(version, present, terms) }?;
+    for (index, version) in served.iter().enumerate().filter(|it| version_of(it.1) != version_of(present)) {
+        if terms.is_bygone {
+            allow_carrying(version, present)?;
+            continue;
+        }
+        let since = Vec::from_iter(served[..index].iter().map(|it| &it.program));
+        let [old, new] = [version, present].map(|it| it.to_emit().edition());
+        let terms = Terms { accepts_repeats: terms.accepts_repeats || !is_new_edit, ..terms };
+        reject_edit(version, present, &becalm_edits::refusals_after(&old, &since, &new, terms))?;
     }
     if is_new_edit {
         allow_after(&served, &bygone, present, terms)?;

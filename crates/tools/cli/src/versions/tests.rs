@@ -124,6 +124,18 @@ fn an_edit_is_judged_against_the_version_that_was_rolled_back() {
 }
 
 #[test]
+fn an_edit_that_has_served_is_not_judged_again_for_a_version_that_is_kept() {
+    let pledge = |channel| format!("{FUND}enum Channel {{ web, app }}\n{}", PLEDGE.replace("by id", channel));
+    let (first, served) = (pledge("by { from: 1, id }"), pledge("by { from: app, id }"));
+    let follows = |text: &str, kept: &[&str], accepts_repeats| {
+        let (kept, terms) = (kept.iter().copied().map(loaded).collect(), Terms { accepts_repeats, ..Terms::default() });
+        choose(&loaded(text), kept, Vec::new(), Default::default(), terms).is_ok()
+    };
+    assert!(!follows(&served, &[&first], true));
+    assert!(follows(&served, &[&served, &first], false) && follows(&(served.clone() + "\n"), &[&served, &first], true));
+}
+
+#[test]
 fn a_version_that_cannot_read_the_data_holds_an_edit_back_while_it_has_workflows_and_never_returns() {
     let declared = BADGES.replace("silver }", "silver, later gold }").replace("=> 2", "=> 2, gold => 3");
     let (folder, used) = (Folder::new(), declared.replace("later gold", "gold"));

@@ -85,7 +85,8 @@ fn an_increment_that_two_requests_make_keeps_its_bytes() {
     let cash = request("cash", "till: Int(0..9), n: Int(0..9)", "merge 1 into raised[fund] by { till, n }");
     let reports =
         |one: &str, other: &str| counting("returned", "id: Int", one) + &counting("notified", "id: Int", other);
-    for text in [format!("{}«¦{cash}»", reports("id", "id")), reports("«id¦{ id, n: 0 }»", "«id¦{ id, n: 0 }»")] {
+    for text in [format!("{}«¦{cash}»", reports("id", "id")), reports("«id¦{ id, n: 0 }»", "«id¦{ id, n: 0 }»")]
+    {
         assert!(said(&text).contains("another request or a rule has stored"), "{text}");
     }
     assert_eq!(said(&format!("{}«¦{cash}»", reports("[id, 0]", "[id, 1]"))), "");
