@@ -50,17 +50,25 @@ pub struct Way {
 /// What decides whether a merge into a `Max`, a `Min` or a `Flag` is made, or sets something off.
 #[derive(Clone, Copy)]
 pub struct Level {
-    /// This covers the clauses. It covers the value too if that is a `Bool`, or a rule watches it. What a rule derives from
-    /// another such merge has none, since it rises with that one.
-    digest: Option<u64>,
+    /// The digest of the clauses. What a rule derives from another such merge has none, unless it is a copy.
+    choice: Option<u64>,
+    /// The digest of the value, if that is a `Bool` or a rule watches it.
+    value: Option<u64>,
+    /// Whether rules derive it from another such merge, with which it then rises.
+    has_source: bool,
     pub has_loop: bool,
 }
 
 impl Level {
     fn of(merge: &Merge, facts: &Facts, is_watched: bool) -> Level {
-        let value = (is_watched || merge.value.ty == Type::Bool).then_some(facts.fact);
+        let value = (is_watched || merge.value.ty == Type::Bool).then_some(facts.value);
         let has_loop = merge.clauses.iter().any(|it| matches!(it, Clause::Each(..) | Clause::EachEntry(..)));
-        Level { digest: Some(node("", value.into_iter().chain([facts.choice()]))), has_loop }
+        Level { choice: Some(facts.choice()), value, has_source: false, has_loop }
+    }
+
+    fn matches(self, other: Level) -> bool {
+        self.has_source && other.has_source
+            || self.choice == other.choice && self.value.zip(other.value).is_none_or(|(own, others)| own == others)
     }
 }
 
@@ -126,8 +134,9 @@ impl Effect {
 
     /// Whether the two are alike, and are made for the very same requests.
     pub fn equals(&self, other: &Effect) -> bool {
-        let [own, others] = [self, other].map(|it| it.level.and_then(|it| it.digest));
-        self.is_like(other) && own.zip(others).is_none_or(|(own, others)| own == others) && self.has_way_of(other)
+        self.is_like(other)
+            && self.level.zip(other.level).is_none_or(|(own, others)| own.matches(others))
+            && self.has_way_of(other)
     }
 }
 
@@ -141,10 +150,12 @@ impl Effects {
             }
             for (merge, derived, rules) in all {
                 let source = Effect { rules, ..self.merges[index].clone() };
-                let is_of_a_level = source.level.is_some();
-                let digest = if is_of_a_level { derived.fact } else { derived.digest };
+                let below = source.level;
+                let digest = if below.is_some() { derived.fact } else { derived.digest };
                 let mut effect = source.of_merge(program, merge, &derived, digest);
-                effect.level.iter_mut().filter(|_| is_of_a_level).for_each(|level| level.digest = None);
+                if let Some((level, below)) = effect.level.as_mut().zip(below) {
+                    *level = Level { choice: below.choice.filter(|_| derived.is_copy), has_source: true, ..below };
+                }
                 self.merges.push(effect);
             }
         }

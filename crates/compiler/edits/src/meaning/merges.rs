@@ -18,8 +18,11 @@ pub struct Facts {
     key: u64,
     /// The keys of the entries on its path.
     entries: Vec<u64>,
-    /// This is 0 for a `Max`, a `Min` or a `Flag`, whose value decides only whether a rule makes an element or an increment.
-    value: u64,
+    pub value: u64,
+    /// The same, but 0 for a `Max`, a `Min` or a `Flag`, whose value decides only whether a rule makes an element or an increment.
+    element: u64,
+    /// Whether each rule that has led to them, if any, only copies a `Max`, a `Min` or a `Flag`.
+    pub is_copy: bool,
 }
 
 impl Facts {
@@ -52,15 +55,15 @@ impl Meanings<'_> {
             }
             (place[0], entries, fact[0], node("", place.into_iter().chain(fact)), this.depth)
         });
-        let value = if identity.is_some() || is_into_set(self.program, merge) { value } else { 0 };
+        let element = if identity.is_some() || is_into_set(self.program, merge) { value } else { 0 };
         let (clauses, state) = ([outer, &own].concat(), text(self.program.first_name_of_state(*state)));
         let digest = node("merge", [state, node("", clauses.iter().copied().chain([fact]))]);
-        Facts { digest, clauses, depth, fact, key, entries, value }
+        Facts { digest, clauses, depth, fact, key, entries, value, element, is_copy: true }
     }
 
     /// Digests what a rule derives from the elements that a merge gives to a set, which these fields lead to.
     pub fn derived(&mut self, rule: &Rule, from: &Facts, fields: &[usize]) -> Facts {
-        let mut watched = node("only", from.entries.iter().copied().chain([from.value]));
+        let mut watched = node("only", from.entries.iter().copied().chain([from.element]));
         // What another rule, request or version has left would make this digest depend on their order.
         self.forget();
         let mut ty = &self.program.variables[rule.name].ty;
@@ -69,15 +72,22 @@ impl Meanings<'_> {
             let Type::Record(parts) = ty else { break };
             (watched, ty) = (node("field", [watched, text(first_names(self.program, ty)[index])]), &parts[index].1);
         }
-        self.known.only_elements.extend(matches!(ty, Type::Set(_)).then_some((watched, from.value)));
+        self.known.only_elements.extend(matches!(ty, Type::Set(_)).then_some((watched, from.element)));
+        let mut copying = Vec::new();
         for &key in &from.entries {
+            copying.push(node("for", [watched]));
             let value = node("entry", [watched]);
             self.known.only_entries.insert(watched, (key, value));
             watched = value;
         }
         self.depth = from.depth;
         let facts = self.facts(&from.clauses, &rule.merge);
+        self.depth = from.depth + 1;
+        copying.extend([node("if", [watched]), self.loop_over(watched)]);
+        let is_copy = from.is_copy
+            && [watched, truth(true), node("item", [watched, self.depth])].contains(&facts.value)
+            && facts.clauses[from.clauses.len()..].iter().all(|it| copying.contains(it));
         self.depth = 0;
-        facts
+        Facts { is_copy, ..facts }
     }
 }

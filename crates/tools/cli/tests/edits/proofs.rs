@@ -162,3 +162,23 @@ fn a_merge_after_a_once_changes_freely_only_if_no_other_workflow_can_make_it() {
         said("", &format!("{ONCE} |> merge 1 into raised[fund] by «id¦\"gift/{{id}}\"»"), "").contains("counted twice")
     );
 }
+
+#[test]
+fn a_flag_is_raised_directly_in_place_of_a_rule_only_if_that_copies() {
+    let said = |[before, after]: [&str; 2], rule: &str| {
+        let items = format!(
+            "state scores at Fund: Map<Text, Max<Int>>  state peaks at Fund: Map<Text, Max<Int>>
+            state seen at Fund: Map<Text, Flag>  state marked at Fund: Map<Text, Flag>
+            request list(fund: Text) = GET \"/list\"
+            list |> read marked[fund] as one |> read peaks[fund] as other |> reply {{}}
+            watch {rule}"
+        );
+        said("", &format!("merge «{before}¦{after}»[fund][id]"), &items)
+    };
+    let scores = |merge| format!("scores[k] as all |> each who, score in all |> {merge}[k][who]");
+    let seen = "seen[k] as all |> each who, is_seen in all |> merge is_seen into marked[k][who]";
+    assert_ne!(said(["cents into scores", "true into marked"], &scores("merge score >= some(9) into marked")), "");
+    assert_ne!(said(["cents > 5 into seen", "cents > 2 into marked"], seen), "");
+    assert_eq!(said(["cents > 5 into seen", "cents > 5 into marked"], seen), "");
+    assert_eq!(said(["cents into scores", "cents into peaks"], &scores("each it in score |> merge it into peaks")), "");
+}

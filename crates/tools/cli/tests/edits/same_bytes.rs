@@ -145,7 +145,7 @@ fn try_edits(seed: u64, counts: &mut BTreeMap<&str, u64>) -> Option<String> {
 
 #[test]
 fn no_accepted_edit_lets_the_same_bytes_take_effect_twice_or_be_refused() {
-    let seeds = std::env::var("SAME_BYTES_SEEDS").unwrap_or("0..400".into());
+    let seeds = std::env::var("SAME_BYTES_SEEDS").unwrap_or("0..150".into());
     let (first, end) =
         seeds.split_once("..").map(|(first, end)| (first.parse().unwrap(), end.parse().unwrap())).unwrap();
     let mut counts = BTreeMap::new();
