@@ -19,6 +19,8 @@ pub struct Identity<'a> {
     request: Option<&'a str>,
     written: &'a Expr,
     kind: Option<i64>,
+    /// Whether anything sets it off from the other identities of its type, as the start of `"refund/{id}"` does.
+    has_constants: bool,
     /// The bytes of what is written, and the same after the number of its type.
     plain: Bytes,
     stored: Bytes,
@@ -41,8 +43,9 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
         let is_inherited = |old: &Identity| {
             let mut heirs = news.iter().filter(|it| it.request == old.request && it.target == old.target).peekable();
             old.can_equal(new)
+                && (old.has_constants || !new.has_constants)
                 && heirs.peek().is_some()
-                && !heirs.any(|it| it.can_equal(new))
+                && !heirs.any(|it| it.can_equal(new) && (old.has_constants || !it.has_constants))
                 && !olds.iter().chain(&later).any(|it| it.request == new.request && it.can_equal(old))
         };
         if others.clone().any(is_taken_for) || olds.iter().any(is_inherited) {
@@ -119,8 +122,26 @@ impl<'a> Identity<'a> {
         let whole = merge.identity.as_ref()?;
         let (kind, written) = numbered(whole).map_or((None, whole), |(kind, written)| (Some(kind), written));
         let [plain, stored] = [written, whole].map(|it| Bytes::of(program, scope, it));
+        let is_constant = |it| {
+            let kind = &scope.value(it).kind;
+            matches!(
+                kind,
+                ExprKind::Bool(_) | ExprKind::Int(_) | ExprKind::Text(_) | ExprKind::Variant(..) | ExprKind::Call(..)
+            )
+        };
+        let has_constants = scope.value(written).subexpressions().any(is_constant);
         let request = request.map(|it| program.first_name_of_request(it));
-        Some(Identity { program, target: target_of(program, merge), step, request, written, kind, plain, stored })
+        Some(Identity {
+            program,
+            target: target_of(program, merge),
+            step,
+            request,
+            written,
+            kind,
+            has_constants,
+            plain,
+            stored,
+        })
     }
 
     /// Whether the two can be stored as the same bytes.

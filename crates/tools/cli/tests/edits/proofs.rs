@@ -182,3 +182,21 @@ fn a_flag_is_raised_directly_in_place_of_a_rule_only_if_that_copies() {
     assert_eq!(said(["cents > 5 into seen", "cents > 5 into marked"], seen), "");
     assert_eq!(said(["cents into scores", "cents into peaks"], &scores("each it in score |> merge it into peaks")), "");
 }
+
+#[test]
+fn check_says_that_it_takes_a_new_option_to_be_absent() {
+    let folder = tempfile::tempdir().unwrap();
+    let says_so = |params: &str| {
+        let request = format!("request give(fund: Text, id: Text{params}) = POST \"/give\"");
+        let both = versions(&format!("{HEAD}{request}\ngive |> merge 1 into raised[fund] by id |> reply {{}}"));
+        for (name, text) in ["old.calm", "new.calm"].into_iter().zip(both) {
+            std::fs::write(folder.path().join(name), text).unwrap();
+        }
+        let mut check = std::process::Command::new(env!("CARGO_BIN_EXE_becalm"));
+        let done = check.args(["check", "new.calm", "--against", "old.calm"]).current_dir(&folder).output().unwrap();
+        assert!(done.status.success(), "{done:?}");
+        String::from_utf8([done.stdout, done.stderr].concat()).unwrap().contains("as if no client had sent that field")
+    };
+    assert!(says_so("«¦, tip: Option<Int>»") && says_so(", it: { n: Int«¦, tip: Option<Int>» }"));
+    assert!(!says_so(", tip: «Int¦Option<Int>»") && !says_so("«, tip: Option<Int>¦»"));
+}

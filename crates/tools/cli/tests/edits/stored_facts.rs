@@ -71,6 +71,10 @@ fn no_request_takes_over_the_constants_of_another() {
     };
     assert!(said(&text("«1¦0»", "«2¦1»")).contains(TAKEN));
     assert_eq!(said(&text("«1¦3»", "«2¦4»")), "");
+    let texts =
+        |app| counting("web", "id: Text", "«id¦\"web/{id}\"»") + &format!("«¦{}»", counting("app", "id: Text", app));
+    assert!(said(&texts("id")).contains(TAKEN));
+    assert_eq!(said(&texts("\"app/{id}\"")), "");
 }
 
 #[test]
