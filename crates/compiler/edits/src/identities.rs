@@ -42,7 +42,8 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
         // No version lets the two requests make one increment, but one now has the constants that the other had.
         let is_inherited = |old: &Identity| {
             let mut heirs = news.iter().filter(|it| it.request == old.request && it.target == old.target).peekable();
-            old.can_equal(new)
+            old.request != new.request
+                && old.can_equal(new)
                 && (old.has_constants || !new.has_constants)
                 && heirs.peek().is_some()
                 && !heirs.any(|it| it.can_equal(new) && (old.has_constants || !it.has_constants))
