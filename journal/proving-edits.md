@@ -1,0 +1,59 @@
+# Accepting an edit by a proof
+
+## The problem
+The judge of edits accepted whatever none of its finders objected to, and each finder compared a digest that left something out. Every round of testing found more that it let through,
+and each fix added a finder. The last found [ten kinds](bugs/2530-enum-in-place-of-numbers.md) (2530 to 2539), of which three lost increments and one doubled a total with no request.
+
+## Options
+| Option | Why, or why not |
+| --- | --- |
+| A finder for each of the ten | Five finders already overlapped, and 2533 lay between two of them |
+| Declare the type of a counter's identities, as a clause | It needs syntax, and a build must cover each clause, so no merge could be removed ([clauses.md](clauses.md)) |
+| Compare typed trees, folded by the interpreter | The soundest. But the simplifier is what lets a new `Option`, variant or range go out with no consent, and about 387,000 edits of a tester's fuzzer had shown no fault in its arithmetic. Not built |
+| **Keep the digests, make them exact, and turn the comparison round** | Chosen |
+
+## The design
+**Repeats** (`proof.rs`). A request's effects are its `once`s, merges, folds, takes, commits and calls, and what rules derive. Two match if they store the same bytes behind the same tests and runtime errors.
+If only one version has unmatched effects, it does all that the other does. Otherwise every pair of them, one of each version, must be of a named kind:
+
+1. Both follow a `once` that both versions have, and no other workflow can make either increment.
+2. Both raise one place of a `Max`, a `Min` or a `Flag`, with no loop.
+3. One state takes the place of another, and no version looks at both.
+
+A version that does less may also fail only where the old one did. So a forgotten case costs an `--accept-repeats`, as long as the digests are exact.
+
+**Exact digests** (`Meanings::exact`). Those that are only compared tell an enum from an `Option`, have the place of each parameter, and say which variable a loop binds. Those in clauses keep their values.
+
+**Stored facts** (`stored.rs`, `identities.rs`) are a question of their own, which no option waives. It is asked against every version that has served, and leaves out what a later one has done already.
+
+- Identities of two types must have no bytes in common. `bytes.rs` builds an automaton for each `by`, and searches their product.
+- An identity that two requests or rules share keeps its type and number. No identity's parts change places, and no request takes over another's constants.
+- A new rule may not add to a place whose merge is lost, unless it derives that merge's very facts.
+
+Nothing new is recorded: the types and numbers follow from the texts of the served versions, which a cluster keeps.
+
+## The fuzzer
+`becalm_generate::tree` writes a program from a tree of seeds, with nested arms and expressions, reads, calls, folds, rules, routes, webhooks and two more requests. `tests/edits/same_bytes.rs` makes chains of up to four edits, some with consent
+and some rolled back, and judges each as `upgrade` does. Its oracle, `harms.rs`, has only the interpreter and the real encoder. It shrinks what it finds. The test suite runs 150 seeds.
+
+| Judge | Edits judged | Accepted with no option | With consent | Harmful |
+| --- | --- | --- | --- | --- |
+| That of 0.6.0 | 3,381 | 973 | 348 | 19 |
+| The first form of this one | 78,473 | 22,232 | 7,911 | 0 |
+| The same, with more merges that a rule can replace | about 150,000, by its time | not counted | not counted | 1: [2542](bugs/2542-rule-stands-in-for-a-flag.md) |
+| This one | JUDGED | PLAIN | CONSENT | HARM |
+
+DETAIL So the judge accepts about as many random edits as before: 28% against 29%. An edit takes about 6 ms in the dev profile.
+
+## Wrong guesses
+- That different types seldom share bytes. `("\x07", -256)` as a text and a number is also `(-256, "\x07")`, and `none` is `""`. We thought of allowing what takes a control character, but ids come from clients, and the refusal has a way out.
+- That a rule over a flag could stand in for any merge into its place (2542).
+- That any request whose identity meets what another has left behind should be refused. That would have kept every new `"app/{id}"` from a counter that once had a plain `id`, for good.
+
+## What is left
+- Expressions are still compared by digests, with constants folded by tests on those. One evaluator, shared with the interpreter, would remove that second copy of the language.
+- `stored.rs` looks for named harms, and is no proof. An identity that keeps its type and changes its value, as `id + 1` does, can meet a stored one, and needs only consent. So does a new amount in a merge that two requests share.
+- Against a version that is no longer served, a rule is refused only if a merge has gone, and not if it has only changed. And a request that is added after an identity was renumbered does not meet what was stored before that.
+- A step that can fail after all of a request's effects needs no consent, so a repeat can get its error, as a first try would. A webhook's new `Option` is taken to fit what its sender sends.
+- The fuzzer has no claims, takes, seals by a workflow or settings.
+- `check` on 400 requests that all change their identity in one counter takes 6 s, where it took 0.2 s, since it compares each two. Quillmart takes 0.02 s.
