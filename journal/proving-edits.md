@@ -41,9 +41,10 @@ and some rolled back, and judges each as `upgrade` does. Its oracle, `harms.rs`,
 | That of 0.6.0 | 3,381 | 973 | 348 | 19 |
 | The first form of this one | 78,473 | 22,232 | 7,911 | 0 |
 | The same, with more merges that a rule can replace | about 150,000, by its time | not counted | not counted | 1: [2542](bugs/2542-rule-stands-in-for-a-flag.md) |
-| This one | JUDGED | PLAIN | CONSENT | HARM |
+| This one | 205,436 | 58,810 | 20,742 | 0 |
 
-DETAIL So the judge accepts about as many random edits as before: 28% against 29%. An edit takes about 6 ms in the dev profile.
+The last row had 23,500 seeds from 1,000,000. Of its accepted edits, 58,258 followed another, 28,131 had a read and 20,298 a call.
+The judge accepts about as many random edits as before: 29% against 29%. An edit takes about 6 ms in the dev profile.
 
 ## Wrong guesses
 - That different types seldom share bytes. `("\x07", -256)` as a text and a number is also `(-256, "\x07")`, and `none` is `""`. We thought of allowing what takes a control character, but ids come from clients, and the refusal has a way out.
