@@ -30,11 +30,14 @@ enum Done {
     Step(String),
 }
 
+/// A state, a key and a fact.
+type Merged = (usize, Value, Fact);
+
 /// What one attempt at a request does, if nothing stops it.
 #[derive(Default)]
 struct Attempt {
-    /// In their order. A merge comes with its state, its key and its fact, for the sake of rules.
-    done: Vec<(Done, Option<(usize, Value, Fact)>)>,
+    /// In their order. Rules need the fact of a merge.
+    done: Vec<(Done, Option<Merged>)>,
     /// What the identity of each increment means, by its state and its bytes.
     identities: BTreeMap<(usize, Vec<u8>), Json>,
     status: u16,
