@@ -47,8 +47,15 @@ pub fn choose(
 ) -> Result<Earlier> {
     // An edit that some release has accepted already is not judged again.
     let is_new_edit = !terms.is_bygone && served.first().is_some_and(|it| version_of(it) != version_of(present));
-    for version in served.iter().filter(|it| version_of(it) != version_of(present)) {
-        if terms.is_bygone { allow_carrying(version, present) } else { allow_edit(version, present, terms) }?;
+    for (index, version) in served.iter().enumerate().filter(|it| version_of(it.1) != version_of(present)) {
+        if terms.is_bygone {
+            allow_carrying(version, present)?;
+            continue;
+        }
+        let since = Vec::from_iter(served[..index].iter().map(|it| &it.program));
+        let [old, new] = [version, present].map(|it| it.to_emit().edition());
+        let terms = Terms { accepts_repeats: terms.accepts_repeats || !is_new_edit, ..terms };
+        reject_edit(version, present, &becalm_edits::refusals_after(&old, &since, &new, terms))?;
     }
     if is_new_edit {
         allow_after(&served, &bygone, present, terms)?;
@@ -134,7 +141,7 @@ fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Te
     let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
     for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built) {
         let (old, new) = (&version.program, &present.program);
-        reject_edit(version, present, &becalm_edits::reused_identities(old, &since, new))?;
+        reject_edit(version, present, &becalm_edits::harms_to_stored_facts(old, &since, new))?;
         if *fate == Fate::RolledBack {
             allow_edit(version, present, Terms { is_at_once: true, is_bygone: true, accepts_expiry: true, ..terms })?;
             reject_edit(version, present, becalm_edits::lowered_budget(old, new).as_slice())?;
