@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use becalm_data::{Text, Value as _};
-use becalm_interpret::Value;
+use becalm_interpret::{JsonText, Value};
 use becalm_ir::{Program, Type};
 use becalm_node::{Facts, Op};
 use fastrand::Rng;
@@ -38,14 +38,45 @@ fn a_value_comes_back_from_an_event_a_fold_a_set_and_a_maximum() {
     });
 }
 
+/// The value without its `?` fields, which pages look at last.
+fn without_extras(program: &Program, ty: &Type, value: &Value) -> Value {
+    let without = |ty, value| without_extras(program, ty, value);
+    match (ty, value) {
+        (Type::List(item), Value::List(items)) => Value::List(items.iter().map(|it| without(item, it)).collect()),
+        (Type::Set(item), Value::Set(items)) => Value::Set(items.iter().map(|it| without(item, it)).collect()),
+        (Type::Map(key, item), Value::Map(map)) => {
+            let mut entries = Vec::from_iter(map.iter().map(|(k, v)| (without(key, k), without(item, v))));
+            entries.sort();
+            Value::Map(entries.into_iter().collect())
+        }
+        (Type::Record(fields), Value::Record(values)) => {
+            let ordinary = fields.iter().zip(values).filter(|((name, _), _)| !name.starts_with("extra"));
+            Value::Record(ordinary.map(|((_, ty), value)| without(ty, value)).collect())
+        }
+        (Type::Option(inner), Value::Variant(_, Some(payload))) => Value::option(Some(without(inner, payload))),
+        (Type::Enum(id), Value::Variant(index, Some(payload))) => {
+            let inner = program.enums[*id].variants[*index].1.as_ref().unwrap();
+            Value::Variant(*index, Some(without(inner, payload).into()))
+        }
+        _ => value.clone(),
+    }
+}
+
 #[test]
 fn a_set_of_any_type_has_the_same_cursors_as_in_the_reference_and_its_pages_have_all_of_it() {
     for_each_value(|twins, (n, ty), (number, value)| {
         let path = format!("/{n}/{}", number / 25);
         twins.post(&path, json!({ "value": value.to_json(ty, twins.reference.context.program) }));
         if number % 25 == 24 {
-            let paged = crate::pages::walk(twins, &format!("{path}/page"), json!(null), 1);
-            assert_eq!(json!(paged), twins.send("GET", &path, None, b"").body["all"]);
+            let (program, all) =
+                (twins.reference.context.program, twins.send("GET", &path, None, b"").body["all"].take());
+            let mut expected = all.as_array().unwrap().clone();
+            expected.sort_by_cached_key(|it| {
+                let json = it.to_string();
+                let value = Value::from_json(JsonText::parse(json.as_bytes()).unwrap(), ty, program).unwrap();
+                without_extras(program, ty, &value)
+            });
+            assert_eq!(crate::pages::walk(twins, &format!("{path}/page"), json!(null), 1), expected);
         }
     });
 }
