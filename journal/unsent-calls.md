@@ -43,3 +43,22 @@ Only the last was built.
 
 A sick leader was first to wait for no call. But a busy machine is judged to lag with no fault at all, so it waits up to 2 s.
 A leader that is well loses nothing by keeping its group, so it never cuts an attempt short. Under a steady flow of calls that take over 5 s, leaders are not spread.
+
+## What it costs a checkout
+These are counted from the code, and were not timed.
+
+| A checkout | Hops | Syncs | Bytes |
+| --- | --- | --- | --- |
+| An ordinary one | None | None | None |
+| Its call has queued for over a second | None: it took a round of ReadIndex already | None that it waits for | One entry with three clock readings, about 50 |
+| It is suspended, unsent | None | None that it waits for | About 3 in its notes, which each attempt writes once or twice |
+| It meets a handover | It waits for the slowest first attempt, the next tick of 100 ms and the election, and then takes one round of ReadIndex | One entry for the whole group | About 10 in that entry |
+| One in 750, over HTTP/2, and those that come while it connects | A handshake | None | Those of a handshake |
+
+## The check through nginx
+`verify/bugs/operators/_nginx.py` sends checkouts through nginx 1.22 over HTTP/2, 40 ms away, with 200 shoppers and three groups to a shard. A tenth have a bad payment method.
+nginx is reloaded every 3 s, and all twelve nodes are drained and restarted in turn. The builds were not optimised for release, and the machine's load was about 80 on 32 cores.
+
+| | Checkouts | Seconds | Restarts under load | Reloads | Attempts at the provider | Left to an operator | Charged twice |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With this rule | 100,000 | 123 | 55 | 43 | 100,000 | 0 | 0 |

@@ -1,6 +1,7 @@
 """`_calls.py SEED [SECONDS]` pays under load through a provider that speaks HTTP/2, and fails in each way that this allows.
 
 The provider resets streams, sends `GOAWAY`, hangs, cuts bodies short and changes its limit on streams, before and after it charges.
+Its `GOAWAY` disowns calls that it has charged, so it has an error: an orderly one would be believed.
 It also refuses attempts without looking their keys up. Nodes are killed and paused meanwhile. Each payment must end, with its own
 charge or with none. It needs openssl and the package `h2`. Exits with 1 for a broken promise, and 2 if a step fails."""
 
@@ -28,7 +29,7 @@ from _site import Site
 from _streams import CANCEL, MAX_STREAMS, REFUSED_STREAM, Pool
 from recoveries._fleet import NET, PORT, Fleet, bug, main, need, ok, say
 
-RATE, PROVIDER_PORT, GOAWAY_FOR_ALL = 400, PORT + 90, b"\0\0\x08\x07" + bytes(13)
+RATE, PROVIDER_PORT, GOAWAY_FOR_ALL = 400, PORT + 90, b"\0\0\x08\x07" + bytes(12) + b"\2"
 PROGRAM = """
 setting pay_url: Text
 role Desk by name: Text, replicas 3

@@ -73,10 +73,10 @@ fn says_authority(constraints: BERReader) -> ASN1Result<bool> {
 }
 
 #[test]
-fn every_authority_of_this_machine_is_recognised_and_no_part_of_one_is() {
-    for certificate in
-        rustls_native_certs::load_certs_from_paths(None, Some("/usr/share/ca-certificates/mozilla".as_ref())).certs
-    {
-        assert!(is_authority(&certificate) && !is_authority(&certificate[..certificate.len() - 1]));
-    }
+fn a_certificate_that_is_cut_short_is_no_authority() {
+    let mut params = rcgen::CertificateParams::default();
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let certificate = params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+    let whole: &[u8] = certificate.der();
+    assert!(is_authority(whole) && (0..whole.len()).all(|length| !is_authority(&whole[..length])));
 }

@@ -80,6 +80,7 @@ struct Attempt {
     awaits_receipt: Option<(Instant, usize)>,
     /// The connection that is being made for it. It takes another, if that is free sooner.
     dialed: Option<usize>,
+    dialed_at: Instant,
     /// Once it is sent, it has either a connection of its own, or a stream.
     carrier: Option<usize>,
     exchange: Option<Exchange>,
@@ -219,6 +220,7 @@ impl Client {
             may_have_left: false,
             awaits_receipt: None,
             dialed: None,
+            dialed_at: self.now,
             carrier: None,
             exchange: None,
             shared: None,
@@ -263,7 +265,10 @@ impl Client {
     fn serve(&mut self, index: usize) {
         match self.connections.get(index).map(|connection| &connection.usage) {
             None => {}
-            Some(&Usage::Carrying(id)) => self.receive(id, index).unwrap_or_else(|failure| self.fail(id, failure)),
+            Some(&Usage::Carrying(id)) => self.receive(id, index).unwrap_or_else(|failure| {
+                self.pools[self.connections[index].pool].note_http1(false);
+                self.fail(id, failure)
+            }),
             Some(Usage::Shared(_)) => self.serve_shared(index),
             Some(_) => self.serve_unused(index),
         }
@@ -307,9 +312,12 @@ impl Client {
     }
 
     fn finish(&mut self, id: CallId) {
+        let pool = self.attempts[&id].pool;
         let reader = self.remove(id).expect("it is in flight");
         let (is_long, received, retry_after) = (reader.is_long(), reader.body_length(), reader.retry_after());
         let response = reader.finish();
+        // These are how servers of HTTP/2 alone turn HTTP/1.1 away.
+        self.pools[pool].note_http1(response.as_ref().is_ok_and(|it| !matches!(it.status, 403 | 426 | 505)));
         if is_long {
             self.inbox.spend(response.as_ref().map_or(received, |it| it.body.len()));
         }
@@ -365,7 +373,13 @@ impl Client {
     /// Ends whatever has reached its time limit.
     pub fn sweep(&mut self, now: Instant) {
         let late = Vec::from_iter(self.attempts.iter().filter(|(_, it)| it.deadline <= now).map(|(&id, _)| id));
-        late.into_iter().for_each(|id| self.give_up(id, TOO_LATE.into()));
+        for id in late {
+            // A server that is wedged may still answer pings, and another may be behind the next connection.
+            if let Some((index, _)) = self.attempts.get(&id).and_then(|attempt| attempt.shared) {
+                self.link(index).is_retired = true;
+            }
+            self.give_up(id, TOO_LATE.into());
+        }
         let mut unheard = Vec::new();
         for (&id, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.next_limit() <= now) {
             match attempt.is_unsent(&self.connections) {

@@ -208,7 +208,8 @@ impl Exchange {
 
 /// Whether a failure shows that the service and this client cannot agree in HTTP/2, although they might in HTTP/1.1.
 pub fn is_a_misunderstanding(failure: &Failure) -> bool {
-    let benign = [Reason::NO_ERROR, Reason::INTERNAL_ERROR, Reason::REFUSED_STREAM, Reason::CANCEL];
+    let benign =
+        [Reason::NO_ERROR, Reason::INTERNAL_ERROR, Reason::REFUSED_STREAM, Reason::CANCEL, Reason::ENHANCE_YOUR_CALM];
     let reason = failure.downcast_ref::<h2::Error>().and_then(h2::Error::reason);
     reason.is_some_and(|reason| !benign.contains(&reason))
 }

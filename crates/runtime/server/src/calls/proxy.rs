@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use http::Uri;
 
 use super::Failure;
-use super::request::has_a_bad_port;
+use super::request::{Origin, has_a_bad_port};
 
 /// The variables that name the proxy for HTTPS, in curl's order.
 const FOR_TLS: [&str; 4] = ["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"];
@@ -73,6 +73,12 @@ impl Proxy {
         let (host, port) = (host.trim_matches(['[', ']']).into(), uri.port_u16().unwrap_or(USUAL_PORT));
         Some(Proxy { host, port, request: request + "\r\n" })
     }
+}
+
+/// Fails if every call to this address would, because the environment names a proxy that cannot be used.
+pub fn check(address: &str, environment: Environment) -> Result<(), Failure> {
+    let Ok(uri) = address.parse::<Uri>() else { return Ok(()) };
+    Origin::of(&uri).map_or(Ok(()), |it| Proxy::for_service(it.has_tls, it.host, it.port, environment).map(drop))
 }
 
 /// Whether what a proxy has said so far means that the tunnel is open. Fails if it will not be.

@@ -23,6 +23,8 @@ use crate::calls::{Failure, TIME_LIMIT};
 pub const CONNECT_LIMIT: Duration = Duration::from_micros(becalm_node::CONNECT_LIMIT);
 /// A call that has waited this long for a connection is *stuck*.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
+/// A service that is called over HTTP/1.1 for want of HTTP/2 is offered that again after so many failures in a row.
+const MOST_HTTP1_FAILURES: u32 = 3;
 pub const IDLE_LIMIT: Duration = Duration::from_secs(30);
 
 /// The connections to one origin, and the calls that want one.
@@ -41,8 +43,10 @@ pub struct Pool {
     pub may_lack_dials: bool,
     /// Whether the waiting calls must be looked at again, although no socket may stir.
     pub has_news: bool,
-    /// Set for good once HTTP/2 has failed in a way that HTTP/1.1 may not.
+    /// Set once HTTP/2 has failed in a way that HTTP/1.1 may not, and until that fails too.
     pub refuses_http2: bool,
+    /// How often HTTP/1.1 has failed in a row since then.
+    http1_failures: u32,
     /// When a stuck call was last chosen.
     chosen_at: Option<Instant>,
     is_looking_up: bool,
@@ -106,6 +110,14 @@ impl Pool {
         self.proxy.as_ref().map_or((&self.origin.host, self.origin.port), |proxy| (&proxy.host, proxy.port))
     }
 
+    /// Notes how a connection that offered only HTTP/1.1 has fared. Some services speak only HTTP/2.
+    pub fn note_http1(&mut self, has_worked: bool) {
+        self.http1_failures = if has_worked || !self.refuses_http2 { 0 } else { self.http1_failures + 1 };
+        if self.http1_failures == MOST_HTTP1_FAILURES {
+            (self.refuses_http2, self.http1_failures) = (false, 0);
+        }
+    }
+
     pub fn forget(&mut self, deadline: Instant, id: CallId) {
         self.waiting.remove(&(deadline, id));
     }
@@ -157,6 +169,7 @@ impl Client {
                 may_lack_dials: false,
                 has_news: false,
                 refuses_http2: false,
+                http1_failures: 0,
                 chosen_at: None,
                 is_looking_up: false,
                 was_ipv6: None,
@@ -235,6 +248,7 @@ impl Client {
                     let usage = Usage::Connecting { dial, deadline };
                     attempt.dialed =
                         Some(self.connections.insert(Connection { stream, pool: attempt.pool, usage, address: to }));
+                    attempt.dialed_at = self.now;
                     return self.sweep_by(deadline);
                 }
                 Err(error) => failure = Some(error.into()),
@@ -268,7 +282,11 @@ impl Client {
 
     /// Attends to a connection that carries no call.
     pub(super) fn serve_unused(&mut self, index: usize) {
-        self.establish(index).unwrap_or_else(|failure| self.discard(index, failure));
+        let Err(failure) = self.establish(index) else { return };
+        if let Connection { pool, usage: Usage::Handshaking(_), .. } = self.connections[index] {
+            self.pools[pool].note_http1(false);
+        }
+        self.discard(index, failure);
     }
 
     fn establish(&mut self, index: usize) -> Result<(), Failure> {
@@ -295,7 +313,8 @@ impl Client {
             }
             *usage = Usage::Handshaking(std::mem::take(dial));
             if pool.origin.has_tls {
-                let offer = if pool.refuses_http2 { Vec::new() } else { vec![b"h2".into(), b"http/1.1".into()] };
+                let offer =
+                    if pool.refuses_http2 { vec![b"http/1.1".into()] } else { vec![b"h2".into(), b"http/1.1".into()] };
                 let name = pool.origin.host.clone().try_into()?;
                 stream.tls = Some(ClientConnection::new_with_alpn(self.tls.clone(), name, offer)?.into());
             }

@@ -5,8 +5,8 @@
 
 use becalm_node::CallId;
 
-use super::Client;
 use super::pool::{CONNECT_LIMIT, Connection, IDLE_LIMIT, Usage};
+use super::{Attempt, Client};
 use crate::calls::Failure;
 use crate::calls::http2::{Link, is_a_misunderstanding};
 
@@ -129,6 +129,8 @@ impl Client {
             self.pools[number].may_lack_dials &= !self.pools[number].waiting.is_empty();
             if self.pools[number].may_lack_dials {
                 self.dial_for(number, self.calls_that_need_a_dial(number));
+                // No socket stirs when a dial becomes overdue.
+                self.sweep_by(self.now + CONNECT_LIMIT / 4);
             }
         }
     }
@@ -155,7 +157,10 @@ impl Client {
         match pool.calls_per_connection {
             Some(calls) => {
                 let is_new = |&&index: &&usize| matches!(&self.connections[index].usage, Usage::Shared(link) if link.heard_at.is_none());
-                let coming = pool.waiting.len() - undialed.len() + pool.shared.iter().filter(is_new).count();
+                // A handshake may hang, so the others do not wait long for one call's.
+                let is_under_way = |it: &Attempt| it.dialed.is_some() && self.now < it.dialed_at + CONNECT_LIMIT;
+                let dials = pool.waiting.iter().filter(|(_, id)| is_under_way(&self.attempts[id])).count();
+                let coming = dials + pool.shared.iter().filter(is_new).count();
                 undialed.truncate(pool.waiting.len().div_ceil(calls).saturating_sub(coming));
             }
             None => undialed.reverse(),

@@ -435,3 +435,54 @@ fn calls_that_waited_for_one_connection_all_end_if_the_service_has_gone() {
         assert!(matches!(report, Ok(Report::Called(_, Err(NoResponse { has_not_left: true, .. })))), "{report:?}");
     }
 }
+
+#[test]
+fn a_connection_on_which_a_call_times_out_is_retired_although_it_answers_pings() {
+    let mut rig = Rig::new();
+    let client = rig.calls.open_client().unwrap();
+    let (mut client, _service) = rig.run_while(client, |rig| {
+        let mut service = rig.connect(9);
+        rig.start(1);
+        service.request();
+        service.catch_up();
+        service
+    });
+    client.sweep(client.attempts[&1].deadline);
+    rig.assert_in_doubt(1);
+    assert!(client.link(client.pools[0].shared[0]).is_retired);
+    rig.run_while(client, |rig| rig.connect(9));
+}
+
+#[test]
+fn a_service_that_speaks_only_http2_is_offered_that_again() {
+    let mut rig = Rig::new();
+    Arc::make_mut(&mut rig.config).alpn_protocols = vec![b"h2".into()];
+    let mut service = rig.connect(9);
+    let (enhance_your_calm, protocol_error) = (11, 1);
+    for (id, code) in [(1, enhance_your_calm), (2, protocol_error)] {
+        rig.start(id);
+        let (stream, _) = service.request();
+        service.catch_up();
+        service.frame(RST_STREAM, 0, stream, &[0, 0, 0, code]);
+        rig.assert_in_doubt(id);
+    }
+    for id in 3..6 {
+        rig.start(id);
+        assert!(rig.accept_tls().read(&mut [0]).is_err());
+        assert!(rig.report().1.unwrap_err().has_not_left);
+    }
+    rig.connect(9);
+}
+
+#[test]
+fn a_handshake_that_hangs_keeps_other_calls_from_a_connection_only_for_seconds() {
+    let mut rig = Rig::new();
+    let service = rig.connect(9);
+    service.0.sock.shutdown(std::net::Shutdown::Write).unwrap();
+    _ = (&service.0.sock).read_to_end(&mut Vec::new());
+    rig.start(1);
+    let _hung = rig.listener.accept().unwrap();
+    rig.start(2);
+    let mut next = rig.accept(9);
+    assert_eq!(BTreeSet::from([next.request().1, next.request().1]), [1, 2].into());
+}
