@@ -83,6 +83,11 @@ impl Settings {
         self.origins.values().all(|&origin| origin == Origin::Offered)
     }
 
+    /// Refuses this process's proxy, if no call could go through it.
+    pub fn check_proxies(&self, program: &Program) -> Result<()> {
+        crate::usable::check_proxies(program, &self.values, becalm_server::proxy::PROCESS)
+    }
+
     /// Fills in the rest, and checks them all. A secret is made up once for each folder.
     pub fn complete(&mut self, program: &Program, demo: &Demo, dir: &Path) -> Result<()> {
         demo.values().into_iter().for_each(|(name, value)| self.offer(&name, value));

@@ -113,6 +113,11 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     stubs.iter().try_for_each(|placed| past.allow(placed.stub, program))?;
     let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
     settings.complete(program, &demo, dir)?;
+    // A cluster that has served must start, since it may never make such a call.
+    match settings.check_proxies(program) {
+        Err(error) if !is_new => eprintln!("warning: {error}"),
+        checked => checked?,
+    }
     // A folder that lacks an earlier value has been restored, or has a setting that an edit has added.
     let is_replaced = |name: &&str| match past.offered(name) {
         Some(earlier) => settings.get(name) != Some(earlier),

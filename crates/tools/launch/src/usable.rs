@@ -6,6 +6,7 @@ use anyhow::{Result, anyhow};
 use becalm_cluster::{Endpoint, token};
 use becalm_interpret::{Context, Scope, Value};
 use becalm_ir::{Program, Service, SettingId, Type};
+use becalm_server::proxy::{self, Environment};
 
 /// The text of settings, by name.
 pub type Values = BTreeMap<String, String>;
@@ -36,6 +37,14 @@ pub fn usable(program: &Program, values: &Values) -> Result<Values> {
     Ok(seen)
 }
 
+/// Refuses an environment whose proxy would fail every call to one of the program's services.
+pub fn check_proxies(program: &Program, values: &Values, environment: Environment) -> Result<()> {
+    endpoints(program, values).iter().try_for_each(|Endpoint { service, address, .. }| {
+        let checked = proxy::check(address.as_deref().unwrap_or_default(), environment);
+        checked.map_err(|problem| anyhow!("no call to `{service}` could be sent, since {problem}"))
+    })
+}
+
 /// Each service whose address follows from these `values` and the defaults.
 pub fn endpoints<'a>(program: &'a Program, values: &'a Values) -> Vec<Endpoint<'a>> {
     let text = |id: SettingId| {
@@ -58,6 +67,17 @@ pub fn endpoints<'a>(program: &'a Program, values: &'a Values) -> Vec<Endpoint<'
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_proxy_that_cannot_be_used_is_refused_only_if_a_service_needs_it() {
+        let with_socks = |address: &str| {
+            let text = format!(r#"service ship() = POST "{address}" {{ retry for 1 day answer 200 sent: {{}} }}"#);
+            let environment: Environment = |name| (name == "ALL_PROXY").then(|| "socks5://proxy.example".into());
+            check_proxies(&becalm_resolve::resolve(&text).unwrap(), &Values::new(), environment)
+        };
+        assert!(with_socks("https://ship.example/").unwrap_err().to_string().contains("ALL_PROXY"));
+        assert!(with_socks("https://127.0.0.1/").is_ok() && with_socks("http://ship.example/").is_ok());
+    }
 
     #[test]
     fn a_setting_must_be_ascii_only_if_a_header_sends_it() {
