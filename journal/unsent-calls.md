@@ -62,3 +62,6 @@ nginx is reloaded every 3 s, and all twelve nodes are drained and restarted in t
 | | Checkouts | Seconds | Restarts under load | Reloads | Attempts at the provider | Left to an operator | Charged twice |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | With this rule | 100,000 | 123 | 55 | 43 | 100,000 | 0 | 0 |
+| 0.6.0 | 20,000 | 197 | 44 | 66 | 31,370 | About 180 | Not counted |
+
+Each ran once. For 0.6.0 the check found 181 faults, which we take for 180 checkouts with no answer and the failing `status`: it prints only the first twenty.

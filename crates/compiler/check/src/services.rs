@@ -8,13 +8,12 @@ pub(crate) fn errors(program: &Program) -> impl Iterator<Item = Diagnostic> {
     program.services.iter().flat_map(of_service)
 }
 
-/// Only a success or a 402 shows by its status that the service has tried to carry out the call, and so has looked up
-/// its key. A `later` answer is for calls that are stuck, all of which are in doubt, so it must be as wary as its namesakes.
+/// Only a success shows by its status that the service has looked the call's key up. Even a 402 may come from a billing
+/// layer in front of it. A `later` answer is for calls that are stuck, all of which are in doubt, so it must be as wary as its namesakes.
 fn unmarked_refusals(service: &Service) -> impl Iterator<Item = Diagnostic> {
     let has_a_wary_namesake =
         |answer: &Answer| service.answers.iter().any(|it| it.name == answer.name && it.in_doubt.is_some());
-    let needs_a_mark =
-        move |it: &&Answer| !matches!(it.status, 200..300 | 402) || it.is_later && has_a_wary_namesake(it);
+    let needs_a_mark = move |it: &&Answer| !(200..300).contains(&it.status) || it.is_later && has_a_wary_namesake(it);
     service.answers.iter().filter(|it| !it.speaks_of_doubt()).filter(needs_a_mark).map(unmarked_refusal)
 }
 

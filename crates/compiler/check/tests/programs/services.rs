@@ -13,8 +13,8 @@ fn is_rejected(answers: &str) -> bool {
 }
 
 #[test]
-fn every_answer_but_a_success_or_a_402_needs_a_word_on_doubt() {
-    for status in [302, 400, 401, 403, 404, 408, 409, 422, 425, 429, 500, 503] {
+fn every_answer_but_a_success_needs_a_word_on_doubt() {
+    for status in [302, 400, 401, 402, 403, 404, 408, 409, 422, 425, 429, 500, 503] {
         let answer = format!("answer {status} refused: {{ code: Int }}");
         for rest in ["", "if it.code == 1", "unless { busy: Bool }"] {
             assert!(is_rejected(&format!("{answer} {rest}")), "{status} {rest}");
@@ -22,13 +22,13 @@ fn every_answer_but_a_success_or_a_402_needs_a_word_on_doubt() {
             assert!(!is_rejected(&format!(r#"{answer} {rest} when in doubt counts "it follows from the body""#)));
         }
     }
-    assert!(!is_rejected("answer 402 refused: {} answer 202 refused: {}"));
+    assert!(!is_rejected("answer 202 refused: {}"));
 }
 
 #[test]
 fn a_later_answer_needs_a_word_on_doubt_if_a_namesake_needs_a_header() {
     let wary = r#"answer 400 refused: {} when in doubt needs "Replayed: true""#;
-    assert!(is_rejected(&format!("{wary} later answer 402 refused: {{}}")));
+    assert!(is_rejected(&format!("{wary} later answer 202 refused: {{}}")));
     assert!(!is_rejected(&format!("{wary} later answer 201 paid: {{}}")));
 }
 
