@@ -93,6 +93,11 @@ impl<'a> Plan<'a> {
         let stubs = stubs.collect::<Result<Vec<_>>>()?;
         let providers = past.providers_with(program, stubs.iter().map(|placed| placed.stub))?;
         settings.complete(program, demo, dir)?;
+        // A cluster that has served must start, since it may never make such a call.
+        match settings.check_proxies(program) {
+            Err(error) if !is_new => eprintln!("warning: {error}"),
+            checked => checked?,
+        }
         settings.bind_secrets(program, &past.used, &providers.stand_ins)?;
         let served = [&source].into_iter().chain(carried).find(|it| options.serves(**it));
         let served = *served.context("the build lacks the version that `serve` names")?;
