@@ -197,6 +197,8 @@ struct DiskState {
     is_low: AtomicBool,
     /// Whether an image is pinned that may be extended, as an agent's may and a backup's may not.
     is_being_copied: AtomicBool,
+    /// See [`Disk::keep_images_despite_low_space`].
+    keeps_images: AtomicBool,
     /// What the node last said in [`Disk::allow_deletion`].
     dispensable: Mutex<Option<Incarnation>>,
     /// What it last said in [`Disk::allow_deletion_of_leftovers`].
@@ -293,6 +295,7 @@ impl Disk {
             deletes_to_erase: AtomicBool::default(),
             cut,
             is_being_copied: AtomicBool::default(),
+            keeps_images: AtomicBool::default(),
             first_in_log: AtomicU64::default(),
             ages: Mutex::default(),
         });

@@ -153,6 +153,19 @@ fn images_are_deleted_and_refused_while_space_is_low() {
     });
 }
 
+#[test]
+fn a_retired_node_pins_and_keeps_an_image_although_space_is_low() {
+    scenario(2, Mount::Buffered).live(&full_grown(Mount::Buffered), |node| {
+        let last = node.world().contract.last();
+        node.world().kernel.free_bytes = 0;
+        node.wait(|node| node.is_low);
+        node.disk.keep_images_despite_low_space();
+        let image = node.disk.pin(last).wait().unwrap();
+        node.disk.extend(&image, last).wait().unwrap().verify().unwrap();
+        image.verify().unwrap();
+    });
+}
+
 fn faults_at(site: &Site) -> impl Iterator<Item = Fault> + use<> {
     let full = (site.kind == Kind::Write).then(|| Fault::Full(site.clone(), 3));
     full.into_iter().chain([Fault::Once(site.clone(), libc::EIO)])

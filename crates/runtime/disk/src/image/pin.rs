@@ -4,7 +4,7 @@
 //! the tables. The images' own links those, and copies the log, so neither of the others waits for that.
 //!
 //! An image can be pinned again, so it never outranks the node's own data. It is not synced, a failure to write it fails
-//! only the request, and it is deleted when space is low, and at the next start.
+//! only the request, and it is deleted at the next start, and when space is low unless the node has retired.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -98,6 +98,12 @@ impl Disk {
     /// fails if the log has since gone on for too long.
     pub fn extend(&self, base: &Pinned, position: Position) -> Pending {
         self.request(position, Some(base.id), true)
+    }
+
+    /// From now on images are pinned and kept however low space is. This is for a node that has retired. It needs no room for
+    /// more writes, and its keys are not served until its heirs have been made from an image.
+    pub fn keep_images_despite_low_space(&self) {
+        self.shared.keeps_images.store(true, Relaxed);
     }
 
     /// See [`Standing::image_is_stale`](becalm_cluster::Standing::image_is_stale).
@@ -204,7 +210,7 @@ impl DiskState {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            if self.is_low.load(Relaxed) && !pinned.is_empty() {
+            if self.check_room().is_err() && !pinned.is_empty() {
                 tracing::warn!(images = pinned.len(), "deleting the pinned images to make room");
                 std::mem::take(&mut pinned).into_keys().for_each(|id| self.delete_image(id, false));
             }
@@ -313,7 +319,7 @@ impl DiskState {
     }
 
     fn check_room(&self) -> io::Result<()> {
-        match self.is_low.load(Relaxed) {
+        match self.is_low.load(Relaxed) && !self.keeps_images.load(Relaxed) {
             true => Err(io::Error::new(ErrorKind::StorageFull, "the disk is nearly full")),
             false => Ok(()),
         }

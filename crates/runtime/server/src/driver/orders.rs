@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use becalm_cluster::{Handover, Order};
-use becalm_node::{Anchor, Input, Position, Time};
+use becalm_node::{Anchor, Input, Position, RecutState, Time};
 use signal_hook::consts::SIGTERM;
 
 use super::Driver;
@@ -89,6 +89,9 @@ impl Driver {
         let position = position.ok_or_else(|| io::Error::other("the node has written nothing since it started"))?;
         if let Some(batches) = self.sync_interval.take_all() {
             disk.append(batches);
+        }
+        if matches!(self.node.recut_state(), RecutState::Retired { .. }) {
+            disk.keep_images_despite_low_space();
         }
         let pinned = &mut self.images.pinned;
         pinned.drain(..pinned.len().saturating_sub(1));
