@@ -31,6 +31,16 @@ pub fn may_hide_a_rollback(path: &Path) -> bool {
     matches!(found, Ok(identity::Found::Label(label)) if label.format() < FIRST_WITH_A_LIST)
 }
 
+/// Makes a stopped replica's data count as old until its machine boots, even if its disk is reverted to the very moment when
+/// it stopped. This is for one that must never run here again. It does nothing if the folder or the anchor has gone.
+pub fn outdate(data: &Path, anchor: &Path) -> io::Result<()> {
+    let found = fs::read(data.join("identity")).and_then(|bytes| Label::decode(&bytes));
+    match (found, Origin::of(anchor)) {
+        (Ok(identity::Found::Label(label)), Ok(origin)) => memory_anchor::outdate(label.owner(), &origin),
+        _ => Ok(()),
+    }
+}
+
 pub struct Folder {
     path: PathBuf,
     label: Mutex<Label>,

@@ -4,12 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use becalm_node::{DISK, WIRE};
+use becalm_node::{Anchor, Continuity, DISK, Incarnation, Position, WIRE};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::anchor::Found;
 use super::errors::damage;
 use super::folder::Folder;
 use super::identity::Identity;
+use super::origin::Origin;
 use super::tests::{options, scratch, snapshot};
 use super::{AnchorFile, Disk, Log, Mailbox, Mark, Options, Tree};
 use crate::ClusterIdentity;
@@ -175,4 +177,22 @@ fn a_start_waits_for_the_writes_of_an_earlier_process_to_its_anchor_and_its_log(
             drop(writer);
         });
     }
+}
+
+#[test]
+fn an_anchor_that_was_outdated_no_longer_vouches_for_the_data_with_which_its_node_stopped() {
+    let folder = scratch();
+    let (data, path) = (folder.path(), folder.path().join("anchor"));
+    start(data).unwrap();
+    fs::write(&path, "").unwrap();
+    let open = || AnchorFile::open(&path, first_owner(), Some(Origin::of(&path).unwrap())).unwrap();
+    let mut log = Log::recover(&data.join("log"), Mark::origin(first_owner()), 1 << 20).unwrap();
+    log.append(Position(1), &[1]).unwrap();
+    open().0.commit(&mut log, Anchor { incarnation: Incarnation(1), position: Position(1) }).unwrap();
+    let is_believed = |(file, found): (AnchorFile, Option<Found>)| {
+        (file.continuity == Continuity::Proven, found.unwrap().anchor_for(&log, Position(0)).position <= log.last())
+    };
+    assert_eq!(is_believed(open()), (true, true));
+    crate::outdate(data, &path).unwrap();
+    assert_eq!(is_believed(open()), (false, false));
 }

@@ -95,7 +95,7 @@ pub use cluster_identity::ClusterIdentity;
 use errors::{damage, is_damage, is_full};
 use fetch::Fetcher;
 use folder::Folder;
-pub use folder::may_hide_a_rollback;
+pub use folder::{may_hide_a_rollback, outdate};
 use identity::Identity;
 use image::Share;
 use leftovers::Leftovers;

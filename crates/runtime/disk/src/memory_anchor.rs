@@ -103,6 +103,17 @@ pub fn delete(owner: u64, origin: &Origin) {
     _ = path_of(owner, origin).and_then(fs::remove_file);
 }
 
+/// Puts the memory anchor of this anchor's file ahead of all that was ever written there, so that whatever its disk has, or
+/// is reverted to, counts as old. Its node must have stopped.
+pub fn outdate(owner: u64, origin: &Origin) -> io::Result<()> {
+    delete(OPERATOR, origin);
+    // No node believes a file that it cannot open.
+    let Ok((file, bytes)) = path_of(owner, origin).and_then(|path| open_own(&path, false)) else { return Ok(()) };
+    let Some(Progress { writing, .. }) = decode(&bytes) else { return Ok(()) };
+    MemoryAnchor { file, mapped: None, progress: None }
+        .note_synced(Anchor { position: writing.position + 1, ..writing })
+}
+
 /// Leaves a number for the next start of this anchor's node, which may run as another user than this process.
 pub fn leave_word(anchor: &Path, origin: &Origin, word: u64) -> io::Result<()> {
     delete(OPERATOR, origin);

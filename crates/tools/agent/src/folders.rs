@@ -100,6 +100,11 @@ pub fn withdraw_anchor(storage: &Storage) -> io::Result<()> {
     unless_missing(sync_parent(&storage.anchor))
 }
 
+/// See [`becalm_disk::outdate`]. A snapshot of the disk would undo the withdrawal of an anchor, but not this.
+pub fn outdate(storage: &Storage) -> io::Result<()> {
+    [&storage.anchor, &withdrawn_anchor(storage)].into_iter().try_for_each(|it| becalm_disk::outdate(&storage.data, it))
+}
+
 fn withdrawn_anchor(storage: &Storage) -> PathBuf {
     storage.anchor.with_added_extension("withdrawn")
 }

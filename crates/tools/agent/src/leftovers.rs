@@ -165,6 +165,7 @@ impl Agent {
         if storage.anchor.exists() || lock.is_none() && storage.data.exists() {
             return Ok(false);
         }
+        folders::outdate(&storage)?;
         let (shard, _) = layout.shard_and_index(id).expect("only a replica has data");
         let history = match (folders::history(&storage)?, layout.last_founding(shard)) {
             // On one host a replica has only ever had one folder, which is therefore the one that voted.

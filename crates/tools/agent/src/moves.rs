@@ -222,7 +222,9 @@ impl Agent {
             if has_moved { "has moved" } else { "does not move" },
             open.to.machine
         );
-        if !has_moved {
+        if has_moved {
+            folders::outdate(&self.storage(&state.cluster.nodes[open.node as usize]))?;
+        } else {
             state.departures.remove(&of);
         }
         self.learn(&mut state, &map)?;
