@@ -6,7 +6,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, ThreadId};
 
@@ -81,6 +81,14 @@ pub struct Merge {
     pub throttle: Throttle,
     /// In bytes a second.
     pub rate: Arc<AtomicU64>,
+    pub conditions: Arc<Conditions>,
+}
+
+/// A merge of all tables can be done without, so it fails as on a full disk once space is low, before the log finds none.
+#[derive(Default)]
+pub struct Conditions {
+    pub is_compacting_all: AtomicBool,
+    pub is_low_on_space: AtomicBool,
 }
 
 impl Factory for Merge {
@@ -96,6 +104,9 @@ impl Factory for Merge {
 
 impl CompactionFilter for Merge {
     fn filter_item(&mut self, item: ItemAccessor, _: &Context) -> lsm_tree::Result<Verdict> {
+        if self.conditions.is_compacting_all.load(Relaxed) && self.conditions.is_low_on_space.load(Relaxed) {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         self.throttle.spend(item.key().len() + item.value()?.len(), || self.rate.load(Relaxed));
         Ok(Verdict::Keep)
     }

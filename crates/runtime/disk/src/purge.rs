@@ -11,10 +11,11 @@ use std::fs::File;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use becalm_node::Position;
 
+use super::errors::is_full;
 use super::overdue::{Age, age_of_file};
 use super::{DiskEvent, DiskState};
 use becalm_net::os;
@@ -23,6 +24,8 @@ use becalm_net::os;
 pub const PURGES_IN_THE_TIME: u32 = 4;
 /// How often the compaction thread looks whether a purge is due or can go on.
 pub const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A merge that ran out of room is not tried again for so many times as long as it took.
+const REST_AFTER_FAILURE: u32 = 4;
 /// An empty file, which is dated to when the last whole purge began.
 const LAST_PURGE_FILE: &str = "purged";
 
@@ -53,7 +56,7 @@ impl Purges {
         Some(Purges { due_at_percent: draw_percent(), stage: Stage::Idle, leased: None })
     }
 
-    pub fn advance(&mut self, disk: &DiskState) -> io::Result<()> {
+    pub fn advance(&mut self, disk: &DiskState, merges: &mut FullMerges) -> io::Result<()> {
         match self.stage {
             Stage::Idle if self.is_due(disk) => {
                 let (cut, position) = mpsc::channel();
@@ -64,8 +67,7 @@ impl Purges {
             Stage::Cutting(began, ref position) if let Ok(position) = position.try_recv() => {
                 self.stage = Stage::Checkpointing(began, position)
             }
-            Stage::Checkpointing(began, cut) if disk.tree.position() > cut && has_room(disk) => {
-                disk.retry_while_full(|| disk.tree.compact_all())?;
+            Stage::Checkpointing(began, cut) if disk.tree.position() > cut && merges.attempt(disk)? => {
                 disk.metrics.purges.fetch_add(1, Relaxed);
                 disk.ages().store = began;
                 self.leased.get_or_insert((began, cut));
@@ -96,8 +98,34 @@ fn note_last_purge(disk: &DiskState, age: Age) {
     _ = file.and_then(|file| file.set_modified(SystemTime::now() - age.get()));
 }
 
+/// Makes the merges of all tables. No write needs one, so one that runs out of room is given up, and writes go on.
+#[derive(Default)]
+pub struct FullMerges {
+    not_before: Option<Instant>,
+}
+
+impl FullMerges {
+    /// Merges all tables if there is room for that, and returns whether it has.
+    pub fn attempt(&mut self, disk: &DiskState) -> io::Result<bool> {
+        let began = Instant::now();
+        if self.not_before.is_some_and(|time| began < time) || !has_room(disk) {
+            return Ok(false);
+        }
+        match disk.tree.compact_all() {
+            Err(error) if is_full(&error) => {
+                tracing::warn!("there is no longer room to merge all tables; that is put off");
+                // A quota shows only in a write that fails, so the next attempt may well take what room there is again.
+                self.not_before =
+                    Some(Instant::now() + REST_AFTER_FAILURE * began.elapsed().max(disk.options.look_every));
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+}
+
 /// Whether the disk has room for a copy of the store, and for one that another node on it may be making.
-pub fn has_room(disk: &DiskState) -> bool {
+fn has_room(disk: &DiskState) -> bool {
     let needed = disk.metrics.margin_bytes.load(Relaxed) + disk.tree.bytes() * disk.options.nodes_on_disk.min(2);
     os::free_space(&disk.options.storage.data).is_none_or(|(free, _)| free >= needed)
 }

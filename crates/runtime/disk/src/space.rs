@@ -46,6 +46,7 @@ impl DiskState {
         loop {
             // A quota, or a lack of inodes, shows only in a write that fails.
             let low = self.is_short(&mut shortage) || self.waiting.0.load(Relaxed) > 0;
+            self.tree.conditions.is_low_on_space.store(low, Relaxed);
             if self.is_low.swap(low, Relaxed) != low {
                 let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
                 let what = if low { "is nearly full; new writes are refused" } else { "has space again" };

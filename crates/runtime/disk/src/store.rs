@@ -13,7 +13,7 @@ mod writes;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -25,7 +25,7 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, Tab
 use super::errors::{damage, is_damage, is_full, of_reading, of_writing};
 use super::fetch::Misses;
 use super::files::{create_folder, sync};
-use super::gate::{Gate, Merge};
+use super::gate::{Conditions, Gate, Merge};
 use super::manifest;
 use super::manifest::{MOST_RUNS, Manifest};
 use super::reaper::Reaper;
@@ -77,7 +77,7 @@ pub struct Tree {
     index_bytes: AtomicUsize,
     largest_compaction: AtomicU64,
     compaction_rate: Arc<AtomicU64>,
-    is_compacting_all: AtomicBool,
+    pub conditions: Arc<Conditions>,
     /// The runs that the first level had when the store was opened, or when a compaction last took any from it.
     backlog: AtomicUsize,
     pub reaper: Reaper,
@@ -96,8 +96,9 @@ impl Tree {
         sync(path)?;
         manifest::make_safe_to_open(path)?;
         let compaction_rate = Arc::<AtomicU64>::default();
-        let gate = Arc::<Gate>::default();
-        let merge = Merge { gate: gate.clone(), throttle: Throttle::new(path), rate: compaction_rate.clone() };
+        let (gate, conditions) = (Arc::<Gate>::default(), Arc::<Conditions>::default());
+        let (throttle, rate) = (Throttle::new(path), compaction_rate.clone());
+        let merge = Merge { gate: gate.clone(), throttle, rate, conditions: conditions.clone() };
         let files = Arc::new(DescriptorTable::new(open_tables));
         // A `TableReader` holds the filter, and a smaller index of its own. So the library's index is partitioned, and only
         // the list of its partitions stays in memory. For the rest there is the system's page cache.
@@ -127,7 +128,7 @@ impl Tree {
             resident_budget: memory / 4,
             index_bytes: 0.into(),
             compaction_rate,
-            is_compacting_all: false.into(),
+            conditions,
             reaper: Reaper::start()?,
             misses: Misses::default(),
         };
@@ -166,7 +167,7 @@ impl Tree {
     /// [`Tree::compact_all`] can take minutes. Tables that pile up meanwhile slow reads, which is better than stopping writes.
     /// Merging that backlog takes long too, so it may grow by half meanwhile. Each is thus at most half of the one before.
     pub fn compaction_is_behind(&self) -> bool {
-        let most = match self.is_compacting_all.load(Relaxed) {
+        let most = match self.conditions.is_compacting_all.load(Relaxed) {
             true => MOST_RUNS_IN_A_LONG_MERGE,
             false => usize::from(self.first_level_tables()) + MAX_OVERDUE_RUNS,
         };
@@ -244,9 +245,9 @@ impl Tree {
     /// Merges every table into new ones, which have no deleted value or key. It needs room for them all.
     pub fn compact_all(&self) -> io::Result<()> {
         let _alone = self.compacting.lock().expect("no holder panics");
-        self.is_compacting_all.store(true, Relaxed);
+        self.conditions.is_compacting_all.store(true, Relaxed);
         let outcome = self.compact(|| self.tree.major_compact(self.table_bytes, SeqNo::MAX));
-        self.is_compacting_all.store(false, Relaxed);
+        self.conditions.is_compacting_all.store(false, Relaxed);
         outcome
     }
 

@@ -14,7 +14,7 @@ use super::chain::{MARK_KEY, Mark};
 use super::format::{FORMAT_KEY, TAG};
 use super::image::{self, Leased, Request};
 use super::log::Log;
-use super::purge::{LOOK_EVERY, Purges, has_room};
+use super::purge::{FullMerges, LOOK_EVERY, Purges};
 use super::throttle::checkpoint_rate;
 use super::{DiskEvent, DiskState, long_keys};
 
@@ -185,16 +185,16 @@ impl DiskState {
     /// Compacts the store until nothing is left to do: once at the start, and again after each checkpoint. In between, it
     /// makes the purges.
     pub fn compact(&self, wakeups: &Receiver<()>) -> io::Result<()> {
-        let mut purges = Purges::new(self);
+        let (mut purges, mut merges) = (Purges::new(self), FullMerges::default());
         let pause = if purges.is_some() { LOOK_EVERY } else { Duration::MAX };
         loop {
-            if self.options.has_lifetimes && self.tree.has_many_deletions() && has_room(self) {
-                self.retry_while_full(|| self.tree.compact_all())?;
+            if self.options.has_lifetimes && self.tree.has_many_deletions() {
+                merges.attempt(self)?;
             }
             while self.retry_while_full(|| self.tree.compact_once())? {}
             self.metrics.compaction_rounds.fetch_add(1, Relaxed);
             loop {
-                purges.iter_mut().try_for_each(|purges| purges.advance(self))?;
+                purges.iter_mut().try_for_each(|purges| purges.advance(self, &mut merges))?;
                 match wakeups.recv_timeout(pause) {
                     Ok(()) => break,
                     Err(RecvTimeoutError::Timeout) => {}

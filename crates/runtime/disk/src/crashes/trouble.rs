@@ -166,6 +166,21 @@ fn space_is_low_below_the_margin_until_it_is_well_above() {
 
 /// As with a quota, which the free space does not show.
 #[test]
+fn a_merge_of_all_tables_that_finds_the_disk_full_is_put_off_and_nothing_waits() {
+    let run = scenario(2, MOUNT).live(&full_grown(MOUNT), |node| {
+        let shared = node.disk.shared.clone();
+        let site = Site { thread: "merge".into(), nth: 1, kind: Kind::Write, path: "any".into() };
+        node.world().fault = Some(Fault::Full(site, usize::MAX));
+        let merge = move || crate::purge::FullMerges::default().attempt(&shared).unwrap();
+        assert!(!std::thread::Builder::new().name("merge".into()).spawn(merge).unwrap().join().unwrap());
+        assert_eq!(node.disk.shared.metrics.waits_for_space.load(Relaxed), 0);
+        node.world().fault = None;
+        node.work(1);
+    });
+    assert!(run.struck.is_some() && !run.has_failed);
+}
+
+#[test]
 fn space_is_low_while_a_write_waits_for_space() {
     let run = scenario(1, MOUNT).live(&CrashPoint::first(), |node| {
         let site = Site { thread: "log".into(), nth: 1, kind: Kind::Write, path: "any".into() };

@@ -80,14 +80,14 @@ fn checkpoints_go_on_while_the_backlog_of_a_long_merge_is_worked_off() {
     let folder = scratch();
     let tree = Tree::open(folder.path(), 1 << 24).unwrap();
     put(&tree, 1..=2);
-    tree.is_compacting_all.store(true, Relaxed);
+    tree.conditions.is_compacting_all.store(true, Relaxed);
     let long_merge = || {
         tree.tree.major_compact(tree.table_bytes, SeqNo::MAX)?;
         (3..).take_while(|_| !tree.compaction_is_behind()).for_each(|n| put_unchecked(&tree, n));
         Ok(())
     };
     tree.compact(long_merge).unwrap();
-    tree.is_compacting_all.store(false, Relaxed);
+    tree.conditions.is_compacting_all.store(false, Relaxed);
     let backlog = tree.tree.l0_run_count();
     fill(&tree);
     assert_eq!((backlog, tree.tree.l0_run_count()), (170, MOST_RUNS));
@@ -95,4 +95,19 @@ fn checkpoints_go_on_while_the_backlog_of_a_long_merge_is_worked_off() {
     let last = fill(&tree);
     assert_eq!(tree.tree.l0_run_count(), 24);
     assert_has_all(&tree, last);
+}
+
+#[test]
+fn a_merge_of_all_tables_is_given_up_once_space_is_low_and_leaves_nothing_behind() {
+    let folder = scratch();
+    let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+    put(&tree, 1..=10);
+    tree.conditions.is_low_on_space.store(true, Relaxed);
+    assert!(tree.compact_all().is_err_and(|error| is_full(&error)));
+    assert_eq!(fs::read_dir(folder.path().join("tables")).unwrap().count(), 10);
+    assert!(tree.compact_once().unwrap());
+    put(&tree, 11..=11);
+    tree.conditions.is_low_on_space.store(false, Relaxed);
+    tree.compact_all().unwrap();
+    assert_has_all(&tree, 11);
 }
