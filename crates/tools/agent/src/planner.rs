@@ -79,13 +79,7 @@ impl Agent {
     fn propose_address(&self, agents: &Agents, cluster: &Cluster) -> Result<()> {
         let (base, own) = (agents.latest_or_first(cluster)?, &self.setup.machine);
         let mut edited = base.clone();
-        for member in edited.members.iter_mut().filter(|member| member.machine.name == own.name) {
-            let old = std::mem::replace(&mut member.machine.address, own.address.clone());
-            let here = edited.nodes.iter_mut().filter(|node| node.machine == own.name);
-            for http in here.filter_map(|node| node.http.as_mut()).filter(|http| old.parse() == Ok(http.ip())) {
-                http.set_ip(own.address.parse().unwrap_or(http.ip()));
-            }
-        }
+        plan::readdress(&mut edited, &own.name, &own.address);
         Survey::take(agents, &mut edited.clone(), plan::hosts(&edited)).note_ledgers(&mut edited);
         self.edit_through(agents, &base, edited, &format!("`{}` is now at {}", own.name, own.address))
     }

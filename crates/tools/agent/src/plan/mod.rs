@@ -25,8 +25,8 @@ use becalm_cluster::{Duty, Machine, Map, Sizing};
 pub(crate) use fitness::{Fitness, Inspector};
 pub use forecast::Forecast;
 pub use goal::{Wish, cancel, has_a_wanted_change, parse_list};
-pub(crate) use nodes::all as all_nodes;
 pub use nodes::new_name;
+pub(crate) use nodes::{all as all_nodes, readdress};
 pub(crate) use ports::Port;
 pub(crate) use steps::{Step, commit_recut, next_steps, record_verdicts};
 pub(crate) use survey::Survey;
@@ -47,13 +47,21 @@ pub(crate) fn host_of<'a>(map: &'a Map, machine: &str) -> &'a Machine {
     &member.expect("the map has the machine").machine
 }
 
-/// Whether replica `index` of a shard that is on `machines` may be put on `to`: the shard keeps as many machines and zones.
+/// Whether replica `index` of a shard that is on `machines` may be put on `to`: the shard keeps as many machines and zones,
+/// and no zone comes to have a majority.
 fn may_put(map: &Map, machines: &[String], index: usize, to: &str) -> bool {
     let zone = |machine: &str| &map.member(machine).expect("the map has the machine").machine.zone;
     let others =
         || machines.iter().enumerate().filter(|&(other, _)| other != index).map(|(_, machine)| machine.as_str());
-    let zones = BTreeSet::from_iter(others().chain([to]).map(zone)).len();
-    others().all(|machine| machine != to) && zones >= BTreeSet::from_iter(machines.iter().map(|it| zone(it))).len()
+    let (before, after) =
+        (Vec::from_iter(machines.iter().map(|it| zone(it))), Vec::from_iter(others().chain([to]).map(zone)));
+    let count = |zones: &[&String]| BTreeSet::from_iter(zones).len();
+    // The loss of a zone that has a majority stops the shard.
+    let has_a_majority =
+        |zones: &[&String]| zones.iter().any(|zone| 2 * zones.iter().filter(|it| *it == zone).count() > zones.len());
+    others().all(|machine| machine != to)
+        && count(&after) >= count(&before)
+        && (has_a_majority(&before) || !has_a_majority(&after))
 }
 
 /// A machine's share of the gateways and the replicas.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result};
-use becalm_cluster::{Generation, Map, Node, node_stem};
+use becalm_cluster::{Generation, Map, Node, OpenRecut, node_stem};
 use becalm_node::NodeId;
 
 use crate::heirs::Estate;
@@ -20,6 +20,20 @@ pub fn new_name<'a>(nodes: impl Iterator<Item = &'a Node>, role: &str) -> String
 pub fn all(map: &Map) -> impl Iterator<Item = &Node> {
     let planned = map.moves.iter().map(|it| &it.to).chain(map.open_recuts().flat_map(|open| &open.nodes));
     map.nodes.iter().chain(planned)
+}
+
+/// Gives a machine a new address. Its nodes that name the old one follow, even those that open changes have yet to add.
+pub fn readdress(map: &mut Map, machine: &str, address: &str) {
+    let Some(member) = map.members.iter_mut().find(|member| member.machine.name == machine) else { return };
+    let old = std::mem::replace(&mut member.machine.address, address.into());
+    let heirs = map.recut.iter_mut().flat_map(|OpenRecut { nodes, queued, .. }| {
+        nodes.iter_mut().chain(queued.iter_mut().flat_map(|open| &mut open.nodes))
+    });
+    let all = map.nodes.iter_mut().chain(map.moves.iter_mut().map(|open| &mut open.to)).chain(heirs);
+    let ports = all.filter(|node| node.machine == machine).filter_map(|node| node.http.as_mut());
+    ports
+        .filter(|http| old.parse() == Ok(http.ip()))
+        .for_each(|http| http.set_ip(address.parse().unwrap_or(http.ip())));
 }
 
 /// The nodes of a role that are not retired, with their ids.

@@ -349,6 +349,31 @@ fn two_dead_machines_of_a_shard_of_five_can_be_removed_and_three_cannot() {
     assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_keys()), ["m0", "m1", "m2", "m8", "m9"]);
 }
 
+#[test]
+fn no_zone_gets_a_majority_of_a_shard_of_five() {
+    let (roles, machines) = ([("store", 5)], parse_list(&list(0..5, 3)).unwrap().into_iter().map(|it| it.0).collect());
+    let mut five = Cluster { machines, nodes: Vec::new(), ..cluster(3, 3, 1) };
+    place(&mut five, &roles, &Tier::all(&roles, []).unwrap(), &[], None, Ports { first: 7000, http: 8080 }).unwrap();
+    let map = Map::of_the_file(&five, five.layout(&roles).unwrap());
+    let goal = wish(&list([0, 1, 2, 3, 6, 7, 8], 3)).apply(&map).unwrap();
+    let zones =
+        goal.goal.as_ref().unwrap().tiers[0][0].machines.iter().map(|it| &goal.member(it).unwrap().machine.zone);
+    assert!(zones.clone().all(|zone| zones.clone().filter(|it| *it == zone).count() <= 2));
+    assert!(wish(&list([0, 1, 2, 3, 6], 3)).apply(&map).is_err());
+}
+
+#[test]
+fn a_new_address_reaches_the_nodes_that_open_changes_will_add() {
+    let mut map = Wish { shards: vec![(None, 2)], ..Wish::default() }.apply(&founded(3, 3, 1)).unwrap();
+    let machine = map.members.iter_mut().find(|it| it.machine.name == "m0").unwrap();
+    machine.machine.address = "10.0.0.1".into();
+    map.nodes.iter_mut().for_each(|node| node.http = Some(([10, 0, 0, 1], 8080).into()));
+    next_steps(&map).unwrap()[0].begin(&mut map).unwrap();
+    assert!(all_nodes(&map).skip(map.nodes.len()).any(|node| node.machine == "m0"));
+    readdress(&mut map, "m0", "10.0.0.7");
+    assert!(all_nodes(&map).filter(|it| it.machine == "m0").all(|it| it.http.unwrap().ip().to_string() == "10.0.0.7"));
+}
+
 /// `resume` needs every replica, so the replacement cannot wait for that.
 #[test]
 fn a_dead_machine_of_a_held_shard_is_replaced_if_an_operator_removes_it() {
