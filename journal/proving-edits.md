@@ -41,9 +41,9 @@ and some rolled back, and judges each as `upgrade` does. Its oracle, `harms.rs`,
 | That of 0.6.0 | 3,381 | 973 | 348 | 19 |
 | The first form of this one | 78,473 | 22,232 | 7,911 | 0 |
 | The same, with more merges that a rule can replace | about 150,000, by its time | not counted | not counted | 1: [2542](bugs/2542-rule-stands-in-for-a-flag.md) |
-| This one | 205,436 | 58,810 | 20,742 | 0 |
+| This one | 815,759 | 233,153 | 81,284 | 0 |
 
-The last row had 23,500 seeds from 1,000,000. Of its accepted edits, 58,258 followed another, 28,131 had a read and 20,298 a call.
+The last row had 93,000 seeds from 1,000,000. Of its accepted edits, 230,124 followed another, 109,092 had a read and 78,680 a call.
 The judge accepts about as many random edits as before: 29% against 29%. An edit takes about 6 ms in the dev profile.
 
 ## Wrong guesses
