@@ -357,6 +357,9 @@ pub struct WorkflowSummary {
     pub stuck_call: Option<StuckCall>,
     /// The replicas that are known to hold up an operator's decision, if there is one that has yet to be carried out.
     pub decision_waits_for: Option<Vec<NodeId>>,
+    /// What bars its request, if it is at a take from before a forced recovery. Nothing else ends it there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bar: Option<crate::Correction>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -300,3 +300,51 @@ fn a_barred_workflow_finishes_its_fold_while_held_so_that_its_take_can_be_ended_
         assert!(listed[0].may_be_abandoned && listed[0].takes.len() == 1, "{listed:?}");
     }
 }
+
+/// A workflow that has taken the only unit and made a call, and waits for ten minutes, in a cluster that is held.
+fn with_a_paid_holder() -> Cluster {
+    let mut cluster = crate::early_answers::scripted(|_| {});
+    assert_eq!(cluster.ask("run k 0 tcedC"), "early");
+    cluster.wait(5 * SECOND);
+    recover_and_hold(&mut cluster, &[FLOWS, UNITS]);
+    cluster.wait(5 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_holder_that_has_made_a_call_can_be_abandoned_before_a_recount() {
+    let mut cluster = with_a_paid_holder();
+    let leader = cluster.leader(FLOWS);
+    let [listed] = &cluster.workflows(leader)[..] else { panic!("there is one workflow") };
+    assert!(listed.may_be_abandoned && listed.calls.len() == 1);
+    cluster.end(leader, listed.workflow);
+    cluster.wait(5 * SECOND);
+    assert_eq!((cluster.workflows(leader).len(), cluster.ask("count u")), (0, crate::scripts::STOCK.to_string()));
+}
+
+#[test]
+fn a_barred_holder_that_has_made_a_call_leaves_its_release_to_an_operator() {
+    let mut cluster = with_a_paid_holder();
+    bar(&mut cluster, 0, "k", "0");
+    resume(&mut cluster);
+    cluster.wait(700 * SECOND);
+    assert_eq!(cluster.ask("count u"), (crate::scripts::STOCK - 1).to_string());
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).errored.len(), 1);
+}
+
+#[test]
+fn a_workflow_at_a_take_is_listed_with_the_bar_that_keeps_it_from_taking_after_the_resumption() {
+    let mut cluster = crate::early_answers::scripted(|_| {});
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("run k 0 tC");
+    cluster.wait(SECOND);
+    recover_and_hold(&mut cluster, &[FLOWS, UNITS]);
+    cluster.cut_links.clear();
+    cluster.wait(5 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    let bar = cluster.workflows(leader).pop().unwrap().bar.unwrap();
+    assert_eq!(cluster.reconcile(leader, &[], bar), Finding::Done);
+    resume(&mut cluster);
+    cluster.wait(5 * SECOND);
+    assert_eq!(["run k 0 tC", "count u"].map(|it| cluster.ask(it)), ["500".into(), crate::scripts::STOCK.to_string()]);
+}

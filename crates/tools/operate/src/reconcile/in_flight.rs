@@ -118,9 +118,11 @@ impl Admin<'_> {
             .collect())
     }
 
-    /// Reopens each key in doubt, and abandons each workflow that has no known effect and is between two steps. Returns those.
+    /// Reopens each key in doubt, and abandons each workflow that has no known effect and is between two steps or at a take.
+    /// Returns those.
     ///
-    /// Their takes are released, although they may have been sold. That is sound only after a restore, when all is recounted.
+    /// Their takes are released, although they may have been sold. That is sound only after a restore, while all is still to be
+    /// recounted. So once the cluster is resumed, those that hold takes stay.
     pub fn abandon_untouched(&self) -> Result<Vec<WorkflowSummary>> {
         let answers = self.ask_all();
         let replicas = || answers.iter().flatten().filter(|it| !it.shard.is_empty());
@@ -134,12 +136,20 @@ impl Admin<'_> {
         );
         let (mut ended, mut moved_at) = (BTreeMap::new(), Instant::now());
         let id = |leader: &Node, it: &WorkflowSummary| (leader.role.clone(), it.workflow, it.partition);
-        let mut was_over = false;
+        let (mut was_over, is_held) = (false, replicas().all(|it| it.held.is_some()));
         // A workflow that is abandoned stays until its key is reopened, and only then is that key listed.
         loop {
             let listed = self.examined_workflows()?;
             let (count, mut decisions) = (ended.len(), Vec::new());
-            for (leader, it) in listed.iter().filter(|it| is_untouched(&it.1)) {
+            let mut bars = Vec::new();
+            for (leader, it) in listed.iter().filter(|it| is_held && it.1.effects == [LastingEffect::Forgotten]) {
+                if let Some(bar) = &it.bar {
+                    bars.push(bar.clone());
+                    ended.insert(id(leader, it), it.clone());
+                }
+            }
+            self.correct(&[], &bars, |_, _| Ok(()))?;
+            for (leader, it) in listed.iter().filter(|it| is_untouched(&it.1) && (is_held || it.1.takes.is_empty())) {
                 let abandonment = it.effects_digest.clone().map(|effects_digest| Abandonment {
                     effects_digest,
                     commits: vec![false; it.takes.len()],

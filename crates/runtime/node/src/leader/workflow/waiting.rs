@@ -323,6 +323,7 @@ impl Workflow {
             may_be_abandoned: may_be_ended && self.has_effects(shared),
             stuck_call: stuck_call.or_else(|| self.stranded_call(env, shared).filter(|_| waits_for != WaitsFor::Shard)),
             decision_waits_for: None,
+            bar: self.bar_at_its_take(env, shared),
         }
     }
 }

@@ -153,6 +153,7 @@ impl WorkflowSummary {
             may_be_abandoned: false,
             stuck_call: None,
             decision_waits_for: None,
+            bar: None,
         }
     }
 }

@@ -101,11 +101,16 @@ impl Workflow {
     }
 
     /// Whether an operator has said that the request, or another for one of its keys, has been paid for. A workflow that has
-    /// made a call may be the one that paid, so it is kept only from further calls.
+    /// made a call may be the one that paid, so it is kept only from further calls, and from putting on sale units that
+    /// may have been sold: a release that no service's answer alone has led to.
     fn is_forbidden(&self, cx: &Context, shared: &SchedulerState, op: &Op) -> bool {
         let is_subject = match op {
             Op::Read { .. } | Op::LeaderRead { .. } | Op::Poll => false,
             Op::Call { .. } => true,
+            Op::Settle { holds } if self.has_called() => {
+                let is_its_own_choice = !self.obligations.is_led_by_calls() && !self.obligations.is_cancelled;
+                is_its_own_choice && holds.iter().any(|it| it.1 == Verdict::Release && !self.obligations.is_seal(it.0))
+            }
             _ => !self.has_called() && !self.only_settles(cx.env, op),
         };
         is_subject && self.is_barred_or_marked(cx, shared)

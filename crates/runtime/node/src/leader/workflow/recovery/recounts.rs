@@ -9,13 +9,15 @@
 //!   at held counters. At any other it becomes a forgotten take.
 
 use crate::caller::{Due, Owner, Work};
+use crate::consensus::Name;
 use crate::consensus::journal::Intent;
+use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::workflow::operator::effects::Keys;
 use crate::leader::workflow::{SchedulerState, State, Workflow, is_barred};
 use crate::sim_hooks::covered;
 use crate::wire::OperationId;
-use crate::{Increment, Op, Outcome, StepId, TableId};
+use crate::{Correction, Increment, Op, Outcome, StepId, TableId};
 
 impl Workflow {
     pub(in crate::leader::workflow) fn must_confirm_increment(&self, shared: &SchedulerState, op: &Op) -> bool {
@@ -58,6 +60,17 @@ impl Workflow {
     /// Whether the pending take may have succeeded, and been paid for, in what was forgotten.
     fn is_taking_in_doubt(&self, shared: &SchedulerState) -> bool {
         self.obligations.pending_take().is_some_and(|(id, ..)| id.number.0 < shared.doubted_below(self.id.partition).0)
+    }
+
+    /// What bars the request, if it is at such a take. Its client may have been refused, and it would take after the resumption.
+    pub(in crate::leader::workflow) fn bar_at_its_take(
+        &self,
+        env: &Env,
+        shared: &SchedulerState,
+    ) -> Option<Correction> {
+        let role = env.lifetimes.role_of_once(self.step).filter(|_| self.is_taking_in_doubt(shared))?;
+        let (key, identity) = Name::of_answer(&self.name);
+        Some(Correction::Bar { role, step: self.step, key: key.into(), identity: identity.into() })
     }
 
     /// Whether the pending step may not give up, since that would release units which an operator may yet call sold.
