@@ -4,7 +4,8 @@ Four bugs ([2593](bugs/2593-restart-hides-erased-bytes-in-a-journal.md), [2594](
 
 ## Two kinds of time
 A group's elapsed time is never fast, so it shows that a wait or an expiry is *not early*. It can stand still, so it cannot show that an erasure is *in time*.
-That is judged by the median of the shard's wall clocks. A wrong time there can only make a report come early or late, or drop the copy of a sealed value, without which a merge is "unknown". An erasure that seems over a minute in the future counts as old.
+That is judged by the median of the shard's wall clocks. A wrong time there can only make a report come early or late. An erasure that seems over a minute in the future is reported as old.
+The copy of a sealed value must not go early either, so the wall clocks end it only while three are heard, and at twice its age.
 
 ## What is kept
 | What | Where | A split or a merge | A restore or a forced recovery |

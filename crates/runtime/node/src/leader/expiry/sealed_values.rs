@@ -30,13 +30,16 @@ impl Context<'_> {
         }
     }
 
-    /// The group's elapsed time may stand still, so an old erasure ends the copy whatever that says.
+    /// The group's elapsed time may stand still, so an erasure that is twice as old ends the copy whatever that says.
+    /// It takes three clocks to outvote a wrong one.
     pub(super) fn lifetime_of_sealed_value(&self, table: TableId, key: &[u8]) -> Micros {
-        let erasures = self.env.lifetimes.erasures().filter(|&(role, _)| self.erasure_of(role, key).is_some());
+        let (clocks, now) = (&self.env.clocks, self.env.now);
         let limit = |(role, within)| {
-            let share = within / SHARES_OF_THE_TIME;
-            if self.may_be_erased_for(role, key, share) { 0 } else { share }
+            let (age, share) = (self.erasure_of(role, key)?.age(clocks.shard_time(now)), within / SHARES_OF_THE_TIME);
+            let is_old = clocks.reachable(now).clocks() > 2 && age.is_some_and(|age| age > 2 * share + SECOND);
+            Some(if is_old { 0 } else { share })
         };
-        erasures.map(limit).chain(self.env.lifespans.of(table).map(|it| it.shortest)).fold(KEPT_FOR, Micros::min)
+        let limits = self.env.lifetimes.erasures().filter_map(limit);
+        limits.chain(self.env.lifespans.of(table).map(|it| it.shortest)).fold(KEPT_FOR, Micros::min)
     }
 }
