@@ -46,9 +46,11 @@ impl Workflow {
 
     /// Whether nothing that the workflow has begun keeps an operator from ending it. One from before a forced recovery may be ended
     /// after its calls too, since its takes may have been released and sold again, and it cannot finish while its shard is held.
+    /// That is not so if it holds a seal, with which it waits for no data, and which it may have paid for.
     pub(in crate::leader::workflow) fn has_nothing_to_finish(&self, env: &Env, shared: &SchedulerState) -> bool {
         match self.obligations.pending {
-            None => self.obligations.calls.is_empty() || self.has_stopped() || self.may_have_forgotten_effects(shared),
+            None if self.may_have_forgotten_effects(shared) && self.obligations.frozen().next().is_none() => true,
+            None => self.obligations.calls.is_empty() || self.has_stopped(),
             Some((_, Intent::Call { .. })) => self.stranded_call(env, shared).is_some_and(|it| !it.may_be_in_flight),
             Some(_) => self.is_stranded_at_a_fold(env),
         }
