@@ -46,8 +46,12 @@ impl<'j> JsonText<'j> {
         Ok(JsonText(text.trim_ascii()))
     }
 
+    pub fn as_str(self) -> &'j str {
+        self.0
+    }
+
     /// The items of an array, or an object's names and values in turn, if this begins with that `bracket`.
-    fn parts(self, bracket: char) -> Option<Vec<JsonText<'j>>> {
+    pub fn parts(self, bracket: char) -> Option<Vec<JsonText<'j>>> {
         let (mut rest, mut parts) = (self.0.strip_prefix(bracket)?.strip_suffix([']', '}'])?, Vec::new());
         loop {
             let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();

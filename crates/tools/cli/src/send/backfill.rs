@@ -7,12 +7,15 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Cluster;
-use becalm_ir::{Clause, Expr, ExprKind, Lattice, Op, Program, Request, State, StateId, StateKind, Type, VarId};
+use becalm_ir::{
+    Clause, Expr, ExprKind, Lattice, Op, Pattern, Program, Request, State, StateId, StateKind, Type, VarId,
+};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use serde_json::{Map, Value as Json};
 
 use super::columns::{EACH, Parameter};
 use super::dependence::{Binding, bindings, identity_of};
+use super::objects::Object;
 use crate::acting;
 use crate::export::UNSETTLED;
 use crate::rollout::Running;
@@ -105,13 +108,13 @@ impl Args {
 }
 
 impl Backfill {
-    pub fn check(&self, row: &Json) -> Result<()> {
+    pub fn check(&self, row: &Object) -> Result<()> {
         ensure!(
-            row.get(UNSETTLED).is_none(),
+            !row.has(UNSETTLED),
             "it was exported while another version of the program could still change its state, so export that again"
         );
         ensure!(
-            !self.needs_a_seal || row.get("sealed").is_some(),
+            !self.needs_a_seal || row.has("sealed"),
             "its key is not sealed, so its value can still change, and would then count twice"
         );
         Ok(())
@@ -169,8 +172,20 @@ impl<'p> Changing<'p> {
             None => at(column),
         };
         let mut changing = Changing(parameters.iter().filter_map(|it| Some((it.id, at(it.column()?)?))).collect());
+        // But a note that is missing may yet come.
+        let is_a_note = |it: &&Parameter| it.column().is_some_and(|column| column.split('.').next() == Some("sealed"));
+        let notes = parameters.iter().filter(is_a_note).filter(|it| matches!(it.ty, Type::Option(_)));
+        let notes = Vec::from_iter(notes.map(|it| it.id));
+        changing.0.extend(notes.iter().map(|&id| (id, None)));
+        let is_unwrapped = |name: VarId| {
+            request.flow.all_steps().iter().any(|step| {
+                matches!(step.op, Op::Narrow { pattern: Pattern::Variant(_, Some(bound)), value: Expr { kind: ExprKind::Var(id), .. } }
+                    if bound == name && notes.contains(&id))
+            })
+        };
         for binding in bindings(request) {
             let bound = match binding {
+                Binding::Derived(name, _) if is_unwrapped(name) => vec![],
                 Binding::Whole(name, value) if changing.affects(value) => vec![(name, changing.lattice(value))],
                 Binding::Element(_, all) if matches!(changing.lattice(all), Some(Lattice::Set(_))) => vec![],
                 Binding::Entry(_, value, map) if let Some(Lattice::Map(_, inner)) = changing.lattice(map) => {

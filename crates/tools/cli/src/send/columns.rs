@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_interpret::{JsonText, Value};
 use becalm_ir::{Program, Request, Type, VarId};
-use serde_json::Value as Json;
 
 use super::table::Cell;
 use crate::reconcile::sheet;
@@ -86,6 +85,14 @@ pub fn of_cell(program: &Program, ty: &Type, cell: &Cell) -> Result<Value> {
         .map_err(|_| anyhow!("it is not UTF-8. Save the file as that, or give --encoding, such as windows-1252"))?;
     let trimmed = text.trim();
     match ty {
+        _ if !cell.is_quoted
+            && (matches!(trimmed, "NULL" | r"\N") || text == "null" && matches!(ty, Type::Text(_))) =>
+        {
+            bail!(
+                "it may be a database's mark for no value. For none, leave the cell empty (in JSON, write null). For that \
+                 text, put quotes around it"
+            )
+        }
         Type::Option(_) if trimmed.is_empty() => Ok(Value::NONE),
         Type::Option(inner) => Ok(Value::option(Some(of_cell(program, inner, cell)?))),
         Type::Text(_) if !cell.is_quoted && sheet::is_rounded(trimmed) => {
@@ -108,14 +115,14 @@ pub fn of_cell(program: &Program, ty: &Type, cell: &Cell) -> Result<Value> {
 }
 
 /// A string may also spell a value as a cell would, so that the rejects of a CSV file can be sent as they are.
-pub fn of_json(program: &Program, ty: &Type, json: &Json) -> Result<Value> {
-    match (of_exact_json(program, ty, json), json) {
-        (Err(_), Json::String(text)) => of_cell(program, ty, &Cell { bytes: text.clone().into(), is_quoted: true }),
-        (value, _) => value,
-    }
+pub fn of_json(program: &Program, ty: &Type, json: JsonText) -> Result<Value> {
+    of_exact_json(program, ty, json).or_else(|error| match serde_json::from_str::<String>(json.as_str()) {
+        Ok(text) => of_cell(program, ty, &Cell { bytes: text.into(), is_quoted: true }),
+        Err(_) => Err(error),
+    })
 }
 
 /// An export has what is stored, so a text that is spelt otherwise is another one.
-pub fn of_exact_json(program: &Program, ty: &Type, json: &Json) -> Result<Value> {
-    Ok(Value::from_json(JsonText::parse(json.to_string().as_bytes())?, ty, program)?)
+pub fn of_exact_json(program: &Program, ty: &Type, json: JsonText) -> Result<Value> {
+    Ok(Value::from_json(json, ty, program)?)
 }

@@ -1,13 +1,11 @@
 //! Sends the rows, many at a time, and each again until its answer is definite.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request};
@@ -20,8 +18,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::refusals::{Refusal, Refusals};
 use super::report::{Fate, Report};
 use super::rows::{Call, Row, Rows};
+use super::window::Window;
 
 /// A gateway answers within ten seconds.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(12);
@@ -34,7 +34,8 @@ const BYTES_OF_A_BATCH: usize = 32 << 10;
 const MOST_WORKERS: usize = 4;
 /// A worker gets this many rows in a row, so that it is woken once for them all.
 const ROWS_OF_A_TURN: usize = 32;
-const LONGEST_ERROR: usize = 64 << 10;
+/// An error is known by its code, so all of it is read. Its detail may quote all of a request.
+const LONGEST_ERROR: usize = 1 << 20;
 
 pub struct Destination {
     /// The URL of each gateway, with no slash at its end.
@@ -43,6 +44,7 @@ pub struct Destination {
     pub speaks_http2: bool,
     pub method: Method,
     pub credential: Option<Credential>,
+    pub refusals: Refusals,
     pub at_once: usize,
     pub patience: Duration,
 }
@@ -70,19 +72,6 @@ struct Worker {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
-/// The rows that have no answer yet.
-#[derive(Default)]
-struct Window {
-    tasks: JoinSet<(Row, Fate)>,
-    /// For each key with a row in flight, the rows that must wait for it.
-    queues: HashMap<u64, VecDeque<Row>>,
-    /// How many rows there are of each line.
-    lines: BTreeMap<u64, usize>,
-    started: usize,
-    rows: usize,
-    bytes: usize,
-}
-
 impl Destination {
     pub fn deliver(self, rows: Rows<'static>, report: &mut Report) -> Result<()> {
         let (batches, received) = mpsc::channel(16);
@@ -104,7 +93,7 @@ fn read_ahead(mut rows: Rows, batches: &mpsc::Sender<Vec<Result<Row>>>) {
         while bytes < BYTES_OF_A_BATCH
             && let Some(row) = rows.next()
         {
-            bytes += row.as_ref().map_or(BYTES_OF_A_BATCH, size_of_row);
+            bytes += row.as_ref().map_or(BYTES_OF_A_BATCH, Row::size);
             batch.push(row);
         }
         let is_last = batch.is_empty();
@@ -112,10 +101,6 @@ fn read_ahead(mut rows: Rows, batches: &mpsc::Sender<Vec<Result<Row>>>) {
             return;
         }
     }
-}
-
-fn size_of_row(row: &Row) -> usize {
-    size_of::<Row>() + row.fields.len() + row.call.as_ref().map_or(0, |call| call.target.len() + call.body.len())
 }
 
 impl Worker {
@@ -141,14 +126,23 @@ impl Sender {
     async fn send_all(&'static self, mut batches: mpsc::Receiver<Vec<Result<Row>>>, report: &mut Report) -> Result<()> {
         let (mut window, mut ready, mut is_all_read) = (Window::default(), Vec::new().into_iter(), false);
         let (mut ticks, mut answered_at) = (tokio::time::interval(Duration::from_millis(250)), Instant::now());
+        let (mut tasks, mut started) = (JoinSet::new(), 0);
         loop {
-            while window.rows < self.to.at_once
-                && window.bytes < MOST_BYTES_IN_FLIGHT
-                && let Some(row) = ready.next()
-            {
-                if let Some(row) = report.admit(row?)? {
-                    answered_at = if window.rows == 0 { Instant::now() } else { answered_at };
-                    window.add(row, self);
+            // A row that waits for an earlier one of its key is not in flight, and so holds up no other key.
+            while tasks.len() < self.to.at_once {
+                if let Some(row) = window.ready.pop_front() {
+                    let worker = &self.workers[started / ROWS_OF_A_TURN % self.workers.len()];
+                    started += 1;
+                    tasks.spawn_on(self.send(worker, row), &worker.runtime);
+                } else if window.bytes < MOST_BYTES_IN_FLIGHT
+                    && let Some(row) = ready.next()
+                {
+                    if let Some(row) = report.admit(row?)? {
+                        answered_at = if window.rows == 0 { Instant::now() } else { answered_at };
+                        window.add(row);
+                    }
+                } else {
+                    break;
                 }
             }
             if is_all_read && window.rows == 0 {
@@ -157,7 +151,7 @@ impl Sender {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
-                    let Some(&oldest) = window.lines.keys().next() else { continue };
+                    let Some(oldest) = window.oldest_line() else { continue };
                     report.show_progress(oldest);
                     if answered_at.elapsed() > self.to.patience {
                         bail!(
@@ -173,16 +167,16 @@ impl Sender {
                     ready = batch.ok_or_else(|| anyhow!("the input was not read to its end"))?.into_iter();
                     is_all_read = ready.len() == 0;
                 }
-                Some(ended) = window.tasks.join_next() => {
+                Some(ended) = tasks.join_next() => {
                     // Answers gather meanwhile, so that the threads are not woken for each.
-                    if window.tasks.len() > ROWS_OF_A_TURN * MOST_WORKERS {
+                    if tasks.len() > ROWS_OF_A_TURN * MOST_WORKERS {
                         std::thread::sleep(Duration::from_millis(1));
                     }
                     let mut next = Some(ended);
                     while let Some((row, fate)) = next.transpose()? {
-                        window.remove(&row, self);
+                        window.remove(&row);
                         report.ended(&row, fate)?;
-                        next = window.tasks.try_join_next();
+                        next = tasks.try_join_next();
                     }
                     answered_at = Instant::now();
                 }
@@ -199,12 +193,10 @@ impl Sender {
             self.loads[gateway].fetch_add(1, Relaxed);
             let answer = timeout(ATTEMPT_LIMIT, self.attempt(worker, gateway, call)).await;
             let (failure, may_have_run) = match answer.unwrap_or_else(|_| Err(anyhow!("no answer"))) {
-                Ok((status @ (408 | 429 | 502..=504), said)) => (said, matches!(status, 502 | 504)),
-                Ok((status, said)) => {
+                Ok((status @ (408 | 429 | 502..=504), said, None)) => (said, matches!(status, 502 | 504)),
+                Ok((status, said, own)) => {
                     self.loads[gateway].fetch_sub(1, Relaxed);
-                    // The answer of a `once` speaks for all of its attempts.
-                    let fate = Fate::of(status, said, is_in_doubt && call.turn.is_none());
-                    return (row, fate);
+                    return (row, Fate::of(status, said, own, is_in_doubt));
                 }
                 Err(error) => {
                     let has_not_left = error.downcast_ref().is_some_and(hyper_util::client::legacy::Error::is_connect);
@@ -219,8 +211,8 @@ impl Sender {
         }
     }
 
-    /// The status, and unless that is a success, what the answer says.
-    async fn attempt(&self, worker: &Worker, gateway: usize, call: &Call) -> Result<(u16, String)> {
+    /// The status, and unless that is a success, what the answer says and whether it is the program's own.
+    async fn attempt(&self, worker: &Worker, gateway: usize, call: &Call) -> Result<(u16, String, Option<Refusal>)> {
         let request = Request::builder().method(&self.to.method).uri([&*self.to.bases[gateway], &call.target].concat());
         let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         let request = match &self.to.credential {
@@ -235,50 +227,19 @@ impl Sender {
         let status = head.status.as_u16();
         if head.status.is_success() {
             while let Some(Ok(_)) = body.frame().await {}
-            return Ok((status, String::new()));
+            return Ok((status, String::new(), None));
         }
-        let body = Limited::new(body, LONGEST_ERROR).collect().await.map(|it| it.to_bytes()).unwrap_or_default();
+        let body = match Limited::new(body, LONGEST_ERROR).collect().await {
+            Ok(body) => body.to_bytes(),
+            Err(error) if error.is::<LengthLimitError>() => Bytes::new(),
+            Err(error) => bail!("{} was cut short: {error}", head.status),
+        };
         let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         Ok(match (problem["code"].as_str(), problem["detail"].as_str()) {
-            (Some(code), Some(detail)) => (status, format!("{status} {code}: {detail}")),
-            _ => (status, head.status.to_string()),
+            (Some(code), Some(detail)) => {
+                (status, format!("{status} {code}: {detail}"), self.to.refusals.find(status, code))
+            }
+            _ => (status, head.status.to_string(), None),
         })
     }
-}
-
-impl Window {
-    fn add(&mut self, row: Row, sender: &'static Sender) {
-        (self.rows, self.bytes) = (self.rows + 1, self.bytes + size_of_row(&row));
-        *self.lines.entry(row.line).or_default() += 1;
-        match turn_of(&row).map(|turn| self.queues.entry(turn)) {
-            Some(Entry::Occupied(mut queue)) => return queue.get_mut().push_back(row),
-            Some(Entry::Vacant(place)) => _ = place.insert(VecDeque::new()),
-            None => {}
-        }
-        self.start(row, sender);
-    }
-
-    fn start(&mut self, row: Row, sender: &'static Sender) {
-        let worker = &sender.workers[self.started / ROWS_OF_A_TURN % sender.workers.len()];
-        self.started += 1;
-        self.tasks.spawn_on(sender.send(worker, row), &worker.runtime);
-    }
-
-    fn remove(&mut self, row: &Row, sender: &'static Sender) {
-        (self.rows, self.bytes) = (self.rows - 1, self.bytes - size_of_row(row));
-        match self.lines.get_mut(&row.line).expect("it was added") {
-            1 => _ = self.lines.remove(&row.line),
-            count => *count -= 1,
-        }
-        if let Some(Entry::Occupied(mut queue)) = turn_of(row).map(|turn| self.queues.entry(turn)) {
-            match queue.get_mut().pop_front() {
-                Some(next) => self.start(next, sender),
-                None => _ = queue.remove(),
-            }
-        }
-    }
-}
-
-fn turn_of(row: &Row) -> Option<u64> {
-    row.call.as_ref().ok()?.turn
 }

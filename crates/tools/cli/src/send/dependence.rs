@@ -1,15 +1,15 @@
-//! Which of a request's parameters each of its values is computed from.
+//! Which of a request's parameters each of its values is computed from, and which values a row alone does not decide.
 
 use std::collections::{BTreeSet, HashMap};
 
-use becalm_ir::{Clause, Expr, Merge, Op, Pattern, Request, VarId, entry_keys};
+use becalm_ir::{Builtin, Clause, Expr, ExprKind, Merge, Op, Pattern, Program, Request, Step, VarId, entry_keys};
 
 /// What a flow binds to a name: all of a value, or one of its parts.
 pub enum Binding<'p> {
     Whole(VarId, &'p Expr),
     Element(VarId, &'p Expr),
     Entry(VarId, VarId, &'p Expr),
-    /// Something that is computed from the value, such as a variant's payload or the result of a fold.
+    /// Something that is computed from the value, such as a variant's payload, or what a fold or a read gives. A name may have several.
     Derived(VarId, &'p Expr),
 }
 
@@ -27,8 +27,36 @@ pub fn bindings(request: &Request) -> Vec<Binding<'_>> {
         Op::Narrow { pattern: Pattern::Variant(_, Some(name)), value } => vec![Binding::Derived(*name, value)],
         Op::Fold { after, update, .. } => vec![Binding::Derived(*after, update)],
         Op::Merge(Merge { clauses, .. }) | Op::Take { clauses, .. } => clauses.iter().filter_map(of_clause).collect(),
+        Op::Read { .. } | Op::Close { .. } => {
+            let inputs = step.op.expressions();
+            let results = results_of(step).flat_map(|name| inputs.iter().map(move |it| Binding::Derived(name, it)));
+            step.op.clauses().iter().filter_map(of_clause).chain(results).collect()
+        }
         _ => Vec::new(),
     }))
+}
+
+/// The names that a step binds to what the cluster or a service tells it.
+fn results_of(step: &Step) -> impl Iterator<Item = VarId> {
+    let own = match step.op {
+        Op::Read { name, .. }
+        | Op::Close { name, .. }
+        | Op::Seal { name, .. }
+        | Op::Take { name, .. }
+        | Op::Call { name, .. } => vec![name],
+        Op::Fold { before, after, .. } => vec![before, after],
+        _ => Vec::new(),
+    };
+    own.into_iter().chain(step.arms.iter().filter_map(|arm| arm.binds))
+}
+
+impl<'p> Binding<'p> {
+    fn names_and_input(self) -> (Vec<VarId>, &'p Expr) {
+        match self {
+            Binding::Whole(name, it) | Binding::Element(name, it) | Binding::Derived(name, it) => (vec![name], it),
+            Binding::Entry(key, value, map) => (vec![key, value], map),
+        }
+    }
 }
 
 /// The expressions that tell one increment from another, but for its amount.
@@ -41,13 +69,9 @@ pub struct Dependence(HashMap<VarId, BTreeSet<VarId>>);
 impl Dependence {
     pub fn of(request: &Request) -> Dependence {
         let mut all = Dependence(request.params.iter().map(|&id| (id, [id].into())).collect());
-        for binding in bindings(request) {
-            let (names, value) = match binding {
-                Binding::Whole(name, it) | Binding::Element(name, it) | Binding::Derived(name, it) => (vec![name], it),
-                Binding::Entry(key, value, map) => (vec![key, value], map),
-            };
-            let used = BTreeSet::from_iter(all.on([value]));
-            all.0.extend(names.into_iter().map(|name| (name, used.clone())));
+        for (names, value) in bindings(request).into_iter().map(Binding::names_and_input) {
+            let used = all.on([value]);
+            names.into_iter().for_each(|name| all.0.entry(name).or_default().extend(&used));
         }
         all
     }
@@ -57,12 +81,33 @@ impl Dependence {
         let used = expressions.into_iter().flat_map(Expr::variables).filter_map(|id| self.0.get(&id));
         BTreeSet::from_iter(used.flatten().copied()).into_iter().collect()
     }
+}
 
-    /// The parameters that the key of every `once` uses, unless the request has none.
-    pub fn of_once_keys(&self, request: &Request) -> Option<Vec<VarId>> {
-        let steps = request.flow.all_steps().into_iter();
-        let keys = steps
-            .filter_map(|step| if let Op::Once { key, .. } = &step.op { Some(self.on([&key.value])) } else { None });
-        keys.reduce(|common, used| common.into_iter().filter(|id| used.contains(id)).collect())
+/// The names whose values come in part from a claim, a setting, the clock, a state or a service.
+pub struct Unknown<'p>(&'p Program, BTreeSet<VarId>);
+
+impl<'p> Unknown<'p> {
+    pub fn of(program: &'p Program, request: &Request) -> Unknown<'p> {
+        let results = request.flow.all_steps().into_iter().flat_map(results_of);
+        let mut unknown = Unknown(program, request.claims.iter().map(|it| it.0).chain(results).collect());
+        for (names, value) in bindings(request).into_iter().map(Binding::names_and_input) {
+            if unknown.affects(value) {
+                unknown.1.extend(names);
+            }
+        }
+        unknown
+    }
+
+    pub fn has(&self, name: VarId) -> bool {
+        self.1.contains(&name)
+    }
+
+    pub fn affects(&self, expression: &Expr) -> bool {
+        let is_unknown = |part: &Expr| match part.kind {
+            ExprKind::Var(name) => self.has(name),
+            ExprKind::Builtin(Builtin::Now | Builtin::Random, _) => true,
+            _ => false,
+        };
+        expression.subexpressions().any(is_unknown) || !self.0.settings_read_by([expression]).is_empty()
     }
 }

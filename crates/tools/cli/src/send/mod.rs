@@ -7,13 +7,20 @@ mod backfill;
 mod columns;
 mod delivery;
 mod dependence;
+#[cfg(test)]
+mod flow_tests;
+mod forecast;
 mod lines;
+mod objects;
+mod order;
+mod refusals;
 mod repeats;
 mod report;
 mod rows;
 mod table;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::io::Read;
 use std::num::NonZeroUsize;
@@ -88,11 +95,15 @@ pub fn run(args: Args) -> Result<()> {
     let destination = (!args.dry_run).then(|| args.destination(program, request, cluster.as_ref())).transpose()?;
 
     cluster.iter().try_for_each(|cluster| args.backfill.check_workflows(program, cluster))?;
-    let (input, size) = open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
-    let lines = lines::Lines::new(input, args.encoding);
-    let read = lines.bytes_read();
+    let cannot_read = || format!("cannot read {}", args.file.display());
+    let (input, size) = open(&args.file).with_context(cannot_read)?;
+    let lines = lines::Lines::new(input, args.encoding).with_context(cannot_read)?;
+    let (read, are_rejects) = (lines.bytes_read(), lines.are_rejects);
     let mut rows = Rows::new(program, request, lines, &args.columns, &args.backfill).context("nothing was sent")?;
-    rows.from_line = args.from_line;
+    match are_rejects && args.from_line > 1 {
+        true => eprintln!("note: this is a file of rejects, so all of it is sent, despite --from-line"),
+        false => rows.from_line = args.from_line,
+    }
     let mut report = Report::new(&args, (read, size))?;
     let outcome = match destination {
         Some(destination) => destination.deliver(rows, &mut report),
@@ -117,6 +128,7 @@ impl Args {
             speaks_http2: cluster.is_some(),
             method: request.method.name().parse()?,
             credential: credential(request, source)?,
+            refusals: refusals::Refusals::of(program, request),
             at_once: self.at_once.map_or(if cluster.is_some() { 2048 } else { 64 }, NonZeroUsize::get),
             patience: Duration::from_secs(self.wait.into()),
         })

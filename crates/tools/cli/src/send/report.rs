@@ -9,9 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
 
 use super::Args;
+use super::objects::Object;
+use super::refusals::Refusal;
 use super::rows::Row;
 use crate::terminal::printable;
 
@@ -30,12 +32,17 @@ pub enum Fate {
 }
 
 impl Fate {
-    pub fn of(status: u16, said: String, is_in_doubt: bool) -> Fate {
-        match status {
-            200..300 => Fate::Done,
-            300..=399 | 401 => Fate::Hopeless(said),
-            410 | 500.. => Fate::Unknown(said),
+    /// `own` is `None` unless the program gave this answer. `is_in_doubt` says whether an earlier attempt of this run may have run.
+    pub fn of(status: u16, said: String, own: Option<Refusal>, is_in_doubt: bool) -> Fate {
+        match (status, own) {
+            (200..300, _) => Fate::Done,
+            (300..=399 | 401, None) => Fate::Hopeless(said),
+            (410 | 500.., _) => Fate::Unknown(said),
+            (_, Some(Refusal::Stored)) => Fate::Rejected(said),
             _ if is_in_doubt => Fate::Unknown(said),
+            (_, Some(Refusal::Changeable)) => {
+                Fate::Unknown(format!("{said} (this run was refused, but an earlier one need not have been)"))
+            }
             _ => Fate::Rejected(said),
         }
     }
@@ -44,6 +51,8 @@ impl Fate {
 pub struct Report {
     rejects: Option<(PathBuf, BufWriter<File>)>,
     is_dry: bool,
+    /// Whether the rejects are written in ASCII, so that they mean the same under `--encoding`.
+    writes_ascii: bool,
     done: u64,
     rejected: u64,
     unknown: u64,
@@ -64,6 +73,7 @@ impl Report {
         Ok(Report {
             rejects: rejects.map(|it| anyhow::Ok((it.into(), BufWriter::new(open(it)?)))).transpose()?,
             is_dry,
+            writes_ascii: args.encoding.is_some(),
             done: 0,
             rejected: 0,
             unknown: 0,
@@ -109,7 +119,7 @@ impl Report {
                     self.say(&format!("line {} is rejected: {why}", row.line));
                 }
                 if let Some((path, file)) = &mut self.rejects {
-                    writeln!(file, "{}", reject(row, &why))
+                    writeln!(file, "{}", reject(row, &why, self.writes_ascii))
                         .with_context(|| format!("cannot write {}", path.display()))?;
                 }
             }
@@ -169,11 +179,18 @@ impl Report {
     }
 }
 
-fn reject(row: &Row, why: &str) -> String {
-    let mut fields: Map<String, Json> = serde_json::from_slice(&row.fields).expect("a row's fields are an object");
-    fields.retain(|name, _| name != "_line" && name != "_error");
-    let fields = String::from_iter(fields.into_iter().map(|(name, value)| format!(",{}:{value}", Json::from(name))));
-    printable(&format!(r#"{REJECT}{},"_error":{}{fields}}}"#, row.line, Json::from(why)))
+/// A row's line in the file of rejects.
+pub fn reject(row: &Row, why: &str, in_ascii: bool) -> String {
+    let fields = match Object::parse(&row.fields) {
+        Ok(object) => {
+            let kept = object.members().filter(|(name, ..)| name != "_line" && name != "_error");
+            kept.map(|(_, name, value)| format!(",{name}:{}", value.as_str())).collect()
+        }
+        Err(_) => format!(r#","_text":{}"#, Json::from(String::from_utf8_lossy(&row.fields))),
+    };
+    let line = printable(&format!(r#"{REJECT}{},"_error":{}{fields}}}"#, row.line, Json::from(why)));
+    let escaped = |unit: u16| if unit < 0x80 { char::from(unit as u8).into() } else { format!("\\u{unit:04x}") };
+    if in_ascii { line.encode_utf16().map(escaped).collect() } else { line }
 }
 
 /// Replaces the rejects of an earlier run, unless this one `goes_on` from that, but no other file.

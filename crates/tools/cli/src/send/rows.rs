@@ -1,27 +1,32 @@
 //! Turns each record of CSV, or each line of JSON, into a request or into the reason why it cannot be one.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_interpret::{MAX_BODY_BYTES, Value};
-use becalm_ir::{Program, Request, Segment, Type, VarId};
+use becalm_ir::{Program, Request, Segment, Type};
 use hyper::body::Bytes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Map, Value as Json};
 
 use super::backfill::{self, Backfill};
 use super::columns::{self, EACH, Parameter, Source};
-use super::dependence::Dependence;
-use super::lines::{Line, Lines};
+use super::forecast::Forecaster;
+use super::lines::Lines;
+use super::objects::{Object, Objects};
+use super::order::Order;
 use super::repeats::Repeats;
 use super::table::{Cell, Record, Table, is_named};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+const NO_KEY: &str = " (later rows of its key may go in before it, since that key is not known)";
 const LONGEST_TARGET: usize = 16 << 10;
+/// Lines of JSON have no heading, so this much of them is searched for an optional field that `--map` names.
+const SEARCHED_FOR_A_MAPPED_FIELD: usize = 32 << 20;
+/// The lack of any other gets only a note, which is not worth a long wait for the input.
+const SEARCHED_FOR_ANOTHER_FIELD: usize = 32 << 10;
 
 pub struct Row {
     pub line: u64,
-    /// The row as it was given, as a JSON object, for the file of rejects.
+    /// The row as it was given, for the file of rejects. It is a JSON object, unless it is a line that should have been one.
     pub fields: Vec<u8>,
     /// Its request, or why it has none.
     pub call: Result<Call, String>,
@@ -31,8 +36,8 @@ pub struct Row {
 pub struct Call {
     pub target: String,
     pub body: Bytes,
-    /// A digest of the key of the request's `once`, if it has one. The rows of one key are sent in their order.
-    pub turn: Option<u64>,
+    /// A digest of each key whose rows are sent in their order.
+    pub turns: Vec<u64>,
 }
 
 pub struct Rows<'p> {
@@ -41,27 +46,49 @@ pub struct Rows<'p> {
     parameters: Vec<Parameter<'p>>,
     input: Input,
     backfill: Option<Backfill>,
+    each: Option<String>,
+    /// Whether U+FFFD may stand for bytes of this input that could not be decoded.
+    is_decoded: bool,
+    forecaster: Forecaster<'p>,
+    order: Order,
     repeats: Repeats,
-    /// The parameters on which the key of the request's `once` depends.
-    once_key: Option<Vec<VarId>>,
     pub from_line: u64,
 }
 
 enum Input {
     /// It comes with the index of each parameter's cell.
     Csv(Table, Vec<Option<usize>>),
-    Json(Lines, Option<Each>),
+    Json(Objects),
 }
 
-/// The line whose array `--each` is going through.
-struct Each {
-    field: String,
-    line: u64,
-    /// The fields that parameters come from. Each row has a copy of these, and of nothing else.
-    columns: Vec<String>,
-    /// Those fields of the line's object.
-    object: Json,
-    elements: std::vec::IntoIter<Json>,
+/// What a row has for each parameter, and all that is wrong with it. A reject that named only one flaw would hide the others.
+#[derive(Default)]
+struct Reading {
+    /// It is empty if the row is no object.
+    values: Vec<Option<Value>>,
+    flaws: Vec<String>,
+}
+
+impl Row {
+    pub fn turns(&self) -> &[u64] {
+        self.call.as_ref().map_or(&[], |call| &call.turns)
+    }
+
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        2 * size_of::<Row>() + self.fields.len() + self.call.as_ref().map_or(0, |it| it.target.len() + it.body.len())
+    }
+}
+
+impl Reading {
+    fn note<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.flaws.push(format!("{error:#}"))).ok()
+    }
+
+    fn push(&mut self, value: Result<Value>) {
+        let value = self.note(value);
+        self.values.push(value);
+    }
 }
 
 impl<'p> Rows<'p> {
@@ -83,52 +110,109 @@ impl<'p> Rows<'p> {
         // An export of a state with no keys has no line.
         let is_json = first.map_or(source.is_some(), |line| line.starts_with(b"{"));
         ensure!(
-            !first.is_some_and(|line| line == b"{" || line == b"[" || line.starts_with(b"[{")),
+            !first.is_some_and(|line| line == b"{" || is_an_array(line)),
             "JSON must have one whole object on each line. `jq -c '.[]'` makes that of an array"
         );
         ensure!(is_json || source.is_none() && options.each.is_none(), "--export-of and --each need lines of JSON");
         backfill.check_shape(first.and_then(|line| serde_json::from_slice(line).ok()))?;
         let parameters = options.parameters(program, request, usual)?;
         let backfill = backfill.judge(program, request, &parameters, options.each.as_deref())?;
+        let (each, is_decoded) = (options.each.clone(), lines.is_decoded);
         let input = match is_json {
-            true => Input::Json(lines, options.each.clone().map(|field| Each::new(field, &parameters))),
+            true => open_objects(lines, each.as_deref(), &parameters)?,
             false => open_table(lines, &parameters)?,
         };
-        let dependence = Dependence::of(request);
-        let (repeats, once_key) = (Repeats::new(program, request, &dependence), dependence.of_once_keys(request));
-        Ok(Rows { program, request, parameters, input, backfill, repeats, once_key, from_line: 1 })
+        let (forecaster, order, repeats) =
+            (Forecaster::new(program, request), Order::default(), Repeats::new(program, request));
+        if forecaster.has_an_unknown_key {
+            eprintln!("note: a key of `{}` cannot be computed from a row, so the rows go one at a time", request.name);
+        }
+        Ok(Rows {
+            program,
+            request,
+            parameters,
+            input,
+            backfill,
+            each,
+            is_decoded,
+            forecaster,
+            order,
+            repeats,
+            from_line: 1,
+        })
     }
 
     fn read(&mut self) -> Result<Option<Row>> {
-        let (line, fields, values) = match &mut self.input {
+        let mut reading = Reading::default();
+        let (line, fields) = match &mut self.input {
             Input::Csv(table, places) => {
                 let Some(record) = table.next()? else { return Ok(None) };
-                let fields = fields_of(&record, &table.names, &self.parameters, places);
-                (record.line, fields, of_record(self.program, &self.parameters, &record, places))
+                reading.flaws.extend(record.problem.clone());
+                for (parameter, place) in self.parameters.iter().zip(&*places) {
+                    match place.map(|at| record.cells.get(at)) {
+                        // The record's own problem says that it lacks a cell.
+                        Some(None) => reading.values.push(None),
+                        cell => reading.push(of_cell(self.program, parameter, cell.flatten(), self.is_decoded)),
+                    }
+                }
+                (record.line, fields_of(&record, &table.names, &self.parameters, places))
             }
-            Input::Json(lines, each) => {
-                let Some((line, fields, object)) = next_object(lines, each)? else { return Ok(None) };
-                let values = object.and_then(|object| {
-                    check_correction(&object)?;
-                    self.backfill.iter().try_for_each(|backfill| backfill.check(&object))?;
-                    let read = if self.backfill.is_some() { columns::of_exact_json } else { columns::of_json };
-                    self.parameters
-                        .iter()
-                        .map(|it| of_object(it, &object, |json| read(self.program, it.ty, json)))
-                        .collect()
-                });
-                (line, fields, values)
+            Input::Json(objects) => {
+                let Some((line, fields, outcome)) = objects.next()? else { return Ok(None) };
+                if let Some(object) = reading.note(outcome.and_then(|()| Object::parse(&fields))) {
+                    self.read_object(&object, &mut reading);
+                }
+                (line, fields)
             }
         };
-        let call = values.and_then(|values| Ok((self.call(&values)?, values)));
-        let warning = call
-            .as_ref()
-            .ok()
-            .and_then(|(_, values)| self.repeats.note(line, |wanted| digest(&self.parameters, values, wanted)));
-        Ok(Some(Row { line, fields, call: call.map(|it| it.0).map_err(|error| format!("{error:#}")), warning }))
+        Ok(Some(self.row(line, fields, reading)))
     }
 
-    fn call(&self, values: &[Value]) -> Result<Call> {
+    fn read_object(&self, object: &Object, reading: &mut Reading) {
+        let is_corrected = reading.note(check_correction(object)).is_some();
+        self.backfill.iter().for_each(|backfill| _ = reading.note(backfill.check(object)));
+        let read = if self.backfill.is_some() { columns::of_exact_json } else { columns::of_json };
+        // A reject has U+FFFD for the bytes that were not UTF-8.
+        let is_lossy = self.is_decoded || self.backfill.is_none() && object.has("_line");
+        for parameter in &self.parameters {
+            reading.push(match &parameter.source {
+                Source::Constant(value) => Ok(value.clone()),
+                Source::Column(column) => object.column(column, self.each.as_deref()).and_then(|json| match json {
+                    None if matches!(parameter.ty, Type::Option(_)) => Ok(Value::NONE),
+                    None => Err(anyhow!("it has no field `{column}`")),
+                    Some(json) => read(self.program, parameter.ty, json)
+                        .and_then(|value| check_decoding(self.program, parameter, value, is_lossy))
+                        .with_context(|| format!("`{column}` is {}", abridged(json.as_str().into()))),
+                }),
+            });
+        }
+        // Its `_error` names the others.
+        reading.flaws.truncate(if is_corrected { usize::MAX } else { 1 });
+    }
+
+    fn row(&mut self, line: u64, fields: Vec<u8>, Reading { values, flaws }: Reading) -> Row {
+        let call = match flaws.is_empty() {
+            true => self.call(values.iter().flatten()).map_err(|error| format!("{error:#}")),
+            false => Err(flaws.join("; and ")),
+        };
+        let known = self.parameters.iter().zip(values).filter_map(|(it, value)| Some((it.id, value?)));
+        let forecast = self.forecaster.forecast(known);
+        let obstacle = self.order.check(line, &forecast, call.is_ok());
+        let call = match (call, obstacle) {
+            (Ok(call), None) => Ok(Call { turns: forecast.turns, ..call }),
+            (Ok(_), Some(problem)) => Err(problem),
+            (Err(problem), _)
+                if self.forecaster.has_a_fold && forecast.folds.is_empty() && !problem.contains(NO_KEY) =>
+            {
+                Err(format!("{problem}{NO_KEY}"))
+            }
+            (Err(problem), _) => Err(problem),
+        };
+        let warning = forecast.identity.filter(|_| call.is_ok()).and_then(|it| self.repeats.note(line, &it));
+        Row { line, fields, call, warning }
+    }
+
+    fn call<'v>(&self, values: impl Iterator<Item = &'v Value>) -> Result<Call> {
         let json = self.parameters.iter().zip(values).map(|(it, value)| (it, value.to_json(it.ty, self.program)));
         let (mut rest, mut target) = (Vec::from_iter(json.filter(|it| !it.1.is_null())), String::new());
         let escaped = |json: &Json| match json {
@@ -156,8 +240,7 @@ impl<'p> Rows<'p> {
         }
         ensure!(target.len() <= LONGEST_TARGET, "its URL would be over 16 KiB");
         ensure!(body.len() <= MAX_BODY_BYTES, "its body would be over 64 KiB. --each sends an array's elements singly");
-        let turn = self.once_key.as_ref().map(|key| digest(&self.parameters, values, key));
-        Ok(Call { target, body: body.into(), turn })
+        Ok(Call { target, body: body.into(), turns: Vec::new() })
     }
 }
 
@@ -174,10 +257,28 @@ impl Iterator for Rows<'_> {
     }
 }
 
-fn digest(parameters: &[Parameter], values: &[Value], wanted: &[VarId]) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    parameters.iter().zip(values).filter(|it| wanted.contains(&it.0.id)).for_each(|it| it.1.hash(&mut hasher));
-    hasher.finish()
+fn is_an_array(line: &[u8]) -> bool {
+    line.strip_prefix(b"[").is_some_and(|rest| matches!(rest.trim_ascii_start(), [] | [b'{', ..]))
+}
+
+fn open_objects(lines: Lines, each: Option<&str>, parameters: &[Parameter]) -> Result<Input> {
+    let marks = ["key", "sealed", crate::export::UNSETTLED, "_line", "_error"];
+    let mut objects = Objects::new(lines, each, parameters.iter().filter_map(Parameter::column).chain(marks));
+    // The few rows that were rejected may well lack a field that others had.
+    let are_rejects = objects.lines.are_rejects;
+    for parameter in parameters.iter().filter(|it| matches!(it.ty, Type::Option(_)) && !are_rejects) {
+        let (Some(column), name) = (parameter.column(), parameter.name) else { continue };
+        if !parameter.is_optional {
+            ensure!(
+                objects.has_early(column, SEARCHED_FOR_A_MAPPED_FIELD)?,
+                "none of the first lines has a field `{column}`. Correct --map, or give the first line that field, as null. \
+                 `--value {name}=` leaves it out of every request"
+            );
+        } else if !objects.has_early(column, SEARCHED_FOR_ANOTHER_FIELD)? {
+            eprintln!("note: none of the first lines has a field `{column}`, so it is left out of their requests");
+        }
+    }
+    Ok(Input::Json(objects))
 }
 
 fn open_table(lines: Lines, parameters: &[Parameter]) -> Result<Input> {
@@ -200,138 +301,67 @@ fn open_table(lines: Lines, parameters: &[Parameter]) -> Result<Input> {
     Ok(Input::Csv(table, places))
 }
 
-fn of_record(
-    program: &Program,
-    parameters: &[Parameter],
-    record: &Record,
-    places: &[Option<usize>],
-) -> Result<Vec<Value>> {
-    record.problem.iter().try_for_each(|problem| Err(anyhow!("{problem}")))?;
-    let value = |(parameter, place): (&Parameter, &Option<usize>)| match (&parameter.source, place) {
+/// `cell` is `None` if the file has no column for the parameter.
+fn of_cell(program: &Program, parameter: &Parameter, cell: Option<&Cell>, is_decoded: bool) -> Result<Value> {
+    match (&parameter.source, cell) {
         (Source::Constant(value), _) => Ok(value.clone()),
         (_, None) => Ok(Value::NONE),
-        (Source::Column(column), Some(at)) => columns::of_cell(program, parameter.ty, &record.cells[*at])
-            .with_context(|| format!("`{column}` is {:?}", abridged(record.cells[*at].text()))),
+        (Source::Column(column), Some(cell)) => columns::of_cell(program, parameter.ty, cell)
+            .and_then(|value| check_decoding(program, parameter, value, is_decoded))
+            .with_context(|| format!("`{column}` is {:?}", abridged(cell.text()))),
+    }
+}
+
+fn check_decoding(program: &Program, parameter: &Parameter, value: Value, is_lossy: bool) -> Result<Value> {
+    let is_damaged = || match &value {
+        Value::Bool(_) | Value::Int(_) => false,
+        Value::Text(text) => text.contains(char::REPLACEMENT_CHARACTER),
+        _ => value.to_json(parameter.ty, program).to_string().contains(char::REPLACEMENT_CHARACTER),
     };
-    parameters.iter().zip(places).map(value).collect()
+    ensure!(
+        !is_lossy || !is_damaged(),
+        "U+FFFD stands for bytes that could not be decoded. Write the right character, or check --encoding. If U+FFFD is \
+         meant, send it in a file of UTF-8 that has no `_line`"
+    );
+    Ok(value)
 }
 
 /// A record as a JSON object from which the same options would make the same request.
 fn fields_of(record: &Record, names: &[String], parameters: &[Parameter], places: &[Option<usize>]) -> Vec<u8> {
-    let mut out = vec![b'{'];
-    for (at, Cell { bytes, .. }) in record.cells.iter().enumerate() {
-        let parameter = places.iter().position(|&place| place == Some(at)).map(|index| &parameters[index]);
-        if bytes.trim_ascii().is_empty() && parameter.is_none_or(|it| matches!(it.ty, Type::Option(_))) {
-            continue;
-        }
-        let name =
-            parameter.and_then(Parameter::column).or(names.get(at).map(|it| it.trim()).filter(|it| !it.is_empty()));
+    let mut out = Vec::with_capacity(record.cells.iter().map(|it| it.bytes.len() + 16).sum());
+    out.push(b'{');
+    let mut write = |name: &str, text: Option<&str>| {
         out.extend((out.len() > 1).then_some(b','));
-        match name {
-            Some(name) => serde_json::to_writer(&mut out, name),
-            None => serde_json::to_writer(&mut out, &format!("column {}", at + 1)),
-        }
-        .expect("a text is JSON");
+        serde_json::to_writer(&mut out, name).expect("a text is JSON");
         out.push(b':');
-        serde_json::to_writer(&mut out, &String::from_utf8_lossy(bytes)).expect("a text is JSON");
+        serde_json::to_writer(&mut out, &text).expect("a text is JSON");
+    };
+    for (at, Cell { bytes, .. }) in record.cells.iter().enumerate() {
+        let text = String::from_utf8_lossy(bytes);
+        let readers = || parameters.iter().zip(places).filter(|it| *it.1 == Some(at)).map(|it| it.0);
+        // Two options may spell one column differently.
+        for (index, column) in readers().filter_map(Parameter::column).enumerate() {
+            let is_none = text.trim().is_empty() && readers().all(|it| matches!(it.ty, Type::Option(_)));
+            if readers().take(index).all(|it| it.column() != Some(column)) {
+                write(column, (!is_none).then_some(&*text));
+            }
+        }
+        if readers().next().is_none() && !text.trim().is_empty() {
+            match names.get(at).map(|it| it.trim()).filter(|it| !it.is_empty()) {
+                Some(name) => write(name, Some(&text)),
+                None => write(&format!("column {}", at + 1), Some(&text)),
+            }
+        }
     }
     out.push(b'}');
     out
 }
 
-fn field_of<'j>(object: &'j Json, column: &str) -> Option<&'j Json> {
-    object.get(column).or_else(|| column.split('.').try_fold(object, |json, name| json.get(name)))
-}
-
 /// A reject has lost what made it doubtful, such as a cell too many. Sent as it is, it could go in with a wrong value.
-fn check_correction(object: &Json) -> Result<()> {
+fn check_correction(object: &Object) -> Result<()> {
     const ADVICE: &str = "delete `_error` once you have corrected this: ";
-    let error = object.get("_error").and_then(Json::as_str);
+    let error = object.field("_error")?.and_then(|it| serde_json::from_str::<String>(it.as_str()).ok());
     error.map_or(Ok(()), |error| Err(anyhow!("{ADVICE}{}", error.trim_start_matches(ADVICE))))
-}
-
-fn of_object(parameter: &Parameter, object: &Json, read: impl Fn(&Json) -> Result<Value>) -> Result<Value> {
-    let column = match &parameter.source {
-        Source::Constant(value) => return Ok(value.clone()),
-        Source::Column(column) => column,
-    };
-    match field_of(object, column) {
-        None if matches!(parameter.ty, Type::Option(_)) => Ok(Value::NONE),
-        None => Err(anyhow!("it has no field `{column}`")),
-        Some(json) => read(json).with_context(|| format!("`{column}` is {}", abridged(json.to_string()))),
-    }
-}
-
-/// A row's line, its fields for the file of rejects, and its object or what is wrong with that.
-type JsonRow = (u64, Vec<u8>, Result<Json>);
-
-fn next_object(lines: &mut Lines, each: &mut Option<Each>) -> Result<Option<JsonRow>> {
-    loop {
-        if let Some(row) = each.as_mut().and_then(Each::next_row) {
-            return Ok(Some(row));
-        }
-        lines.skip_blanks(b"")?;
-        let Some(Line { number, bytes, is_cut }) = lines.take()? else { return Ok(None) };
-        let object = match serde_json::from_slice::<Map<_, _>>(&bytes) {
-            _ if is_cut => return Ok(Some((number, b"{}".into(), Err(anyhow!("it is over 32 MiB long"))))),
-            Ok(object) => Json::Object(object),
-            Err(error) => {
-                let fields = serde_json::json!({ "_text": String::from_utf8_lossy(&bytes) }).to_string();
-                let cause = error.to_string().replace(" at line 1 column ", " at column ");
-                return Ok(Some((number, fields.into(), Err(anyhow!("it is not a JSON object: {cause}")))));
-            }
-        };
-        let Some(each) = each else { return Ok(Some((number, bytes, Ok(object)))) };
-        if let Err(error) = each.begin(number, object) {
-            return Ok(Some((number, bytes, Err(error))));
-        }
-    }
-}
-
-impl Each {
-    fn new(field: String, parameters: &[Parameter]) -> Each {
-        let columns = parameters
-            .iter()
-            .filter_map(Parameter::column)
-            .chain(["key", "_error", &field])
-            .map(String::from)
-            .collect();
-        Each { field, columns, line: 0, object: Json::Null, elements: Vec::new().into_iter() }
-    }
-
-    fn array(&mut self) -> Option<&mut Vec<Json>> {
-        self.field.split('.').try_fold(&mut self.object, |json, name| json.get_mut(name))?.as_array_mut()
-    }
-
-    fn begin(&mut self, line: u64, object: Json) -> Result<()> {
-        (self.line, self.object) = (line, object);
-        let elements = self.array().map(std::mem::take);
-        self.elements = elements.with_context(|| format!("it has no array `{}`", self.field))?.into_iter();
-        let marks = ["sealed", crate::export::UNSETTLED].into_iter().filter(|mark| self.object.get(mark).is_some());
-        let mut kept = Json::Object(marks.map(|mark| (mark.into(), true.into())).collect());
-        for column in &self.columns {
-            if let Some(value) = self.object.get(column) {
-                kept[column] = value.clone();
-            } else if let Some(value) = field_of(&self.object, column) {
-                let place = column.split('.').fold(&mut kept, |json, name| {
-                    *json = if json.is_object() { json.take() } else { Json::Null };
-                    &mut json[name]
-                });
-                *place = value.clone();
-            }
-        }
-        self.object = kept;
-        Ok(())
-    }
-
-    /// Its fields are those of a line whose array has this one element.
-    fn next_row(&mut self) -> Option<JsonRow> {
-        let element = self.elements.next()?;
-        *self.array()? = vec![element.clone()];
-        let (fields, mut object) = (self.object.to_string(), self.object.clone());
-        object[EACH] = element;
-        Some((self.line, fields.into(), Ok(object)))
-    }
 }
 
 fn abridged(mut text: String) -> String {

@@ -35,7 +35,7 @@ pub struct Table {
     lines: Lines,
     separator: u8,
     pub names: Vec<String>,
-    /// Whether a last row that is called "Total", or the like, may be one of sums.
+    /// Whether a row that is called "Total", or the like, may be one of sums.
     pub has_numbers: bool,
     /// Whether the last named column is never empty, so that a shift would show beyond it.
     pub ends_with_a_value: bool,
@@ -116,10 +116,9 @@ impl Table {
             like_rows += usize::from(length > 1 && self.looks_like_a_row(&bytes));
         }
         let label = cells.iter().map(|it| it.bytes.trim_ascii()).find(|it| !it.is_empty()).unwrap_or_default();
-        let is_last = self.lines.skip_blanks(&fillers)?.is_none();
         let problem = if like_rows > 1 {
             Some(format!("a pair of quotes makes it one row with all up to line {}", line + length as u64 - 1))
-        } else if is_last && self.has_numbers && is_a_total(&String::from_utf8_lossy(label)) {
+        } else if self.has_numbers && is_a_total(&String::from_utf8_lossy(label)) {
             Some("it seems to be a row of totals".into())
         } else if self.is_a_header(&cells) {
             Some("it names the columns again".into())
@@ -196,6 +195,9 @@ fn split(lines: &mut Lines, separator: u8) -> io::Result<Option<(Vec<Cell>, usiz
     for index in 0..MOST_LINES_OF_A_RECORD {
         let Some(line) = lines.peek(index)?.filter(|_| size < MOST_BYTES_OF_A_RECORD) else { break };
         size += line.bytes.len();
+        if is_open {
+            cell.bytes.extend(line.before.concat());
+        }
         let mut bytes = line.bytes.iter().copied().peekable();
         while let Some(byte) = bytes.next() {
             match byte {
@@ -216,7 +218,6 @@ fn split(lines: &mut Lines, separator: u8) -> io::Result<Option<(Vec<Cell>, usiz
             cells.push(cell);
             return Ok(Some((cells, index + 1)));
         }
-        cell.bytes.push(b'\n');
     }
     Ok(None)
 }

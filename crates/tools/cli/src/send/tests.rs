@@ -44,6 +44,14 @@ request keep(bin: Id, text: Text) = PUT "/kept/{bin}"
 keep |> merge text into kept[bin] |> reply {}
 request invert(bin: Id, text: Id) = PUT "/inverted/{bin}"
 invert |> merge bin into copies[text] |> reply {}
+request noted(bin: Id, sealed: Option<Int>) = PUT "/noted/{bin}"
+noted |> merge 1 into total[bin] by sealed ?? 0 |> reply {}
+request ended(bin: Id, sealed: Option<Int>) = PUT "/ended/{bin}"
+ended |> let some(note) = sealed else => reply {} |> merge 1 into total[bin] by note |> reply {}
+request closed(bin: Id, value: Set<Int>) = PUT "/closed/{bin}"
+closed |> close seen[bin] by it => it expecting value as all |> merge count(all) into total[bin] by bin |> reply {}
+request looked(bin: Id, value: Int(0..999)) = PUT "/looked/{bin}"
+looked |> read closing["k{value}"] as open else sealed(note) => merge note into total[bin] by bin |> reply {} |> reply {}
 request find(text: Text, is_new: Bool, near: Option<Text>) = GET "/find/{text}"
 find |> reply {}
 request forget(bin: Id) = DELETE "/bins/{bin}"
@@ -52,6 +60,19 @@ forget |> once bin at Bin[bin] |> erase Bin[bin] within 9 days |> reply {}
 
 /// A line for each row: its request and any warning, or its problem. `words` are the request and the options.
 fn read(words: &str, input: impl Into<Vec<u8>>) -> Result<Vec<String>, String> {
+    Ok(rows_of(PROGRAM, words, input)?.iter().map(describe).collect())
+}
+
+pub fn describe(row: &rows::Row) -> String {
+    match row {
+        rows::Row { call: Ok(call), warning, .. } => {
+            format!("{} {}{}", call.target, str::from_utf8(&call.body).unwrap(), warning.as_deref().unwrap_or_default())
+        }
+        rows::Row { call: Err(problem), line, .. } => format!("{line}: {problem}"),
+    }
+}
+
+pub fn rows_of(program: &str, words: &str, input: impl Into<Vec<u8>>) -> Result<Vec<rows::Row>, String> {
     #[derive(clap::Parser)]
     struct Command {
         #[command(flatten)]
@@ -60,17 +81,11 @@ fn read(words: &str, input: impl Into<Vec<u8>>) -> Result<Vec<String>, String> {
     let (name, options) = words.split_once(' ').unwrap_or((words, ""));
     let words = ["send", ".", name, "-"].into_iter().chain(options.split_whitespace());
     let (args, program) =
-        (<Command as clap::Parser>::parse_from(words).args, becalm_resolve::resolve(PROGRAM).unwrap());
+        (<Command as clap::Parser>::parse_from(words).args, becalm_resolve::resolve(program).unwrap());
     let request = program.requests.iter().find(|it| it.name == name).unwrap();
-    let lines = lines::Lines::new(Box::new(std::io::Cursor::new(input.into())), args.encoding);
+    let lines = lines::Lines::new(Box::new(std::io::Cursor::new(input.into())), args.encoding).unwrap();
     let rows = Rows::new(&program, request, lines, &args.columns, &args.backfill).map_err(|it| format!("{it:#}"))?;
-    let describe = |row: Result<rows::Row>| match row.unwrap() {
-        rows::Row { call: Ok(call), warning, .. } => {
-            format!("{} {}{}", call.target, str::from_utf8(&call.body).unwrap(), warning.unwrap_or_default())
-        }
-        rows::Row { call: Err(problem), line, .. } => format!("{line}: {problem}"),
-    };
-    Ok(rows.map(describe).collect())
+    Ok(rows.map(Result::unwrap).collect())
 }
 
 #[test]
@@ -79,12 +94,13 @@ fn a_file_as_people_save_it_gives_the_same_requests_as_a_clean_one() {
     let wanted = [r#"/bins/a {"id":"x","n":3}"#, r#"/bins/b {"id":"y","n":0,"note":"café; \"1,2\"\nend"}"#];
     let utf16 =
         Vec::from_iter(format!("\u{feff}{}", clean.replace(",x,", ", x ,")).encode_utf16().flat_map(u16::to_le_bytes));
+    let ending_in = |end: &str| clean.replace('\n', end).replace(&format!("{end}end"), "\nend");
     let saved = [
         clean.into(),
         utf16,
         "bin, id, n, note\na, x, 3.0,\nb, y, 0.00, \"café; \"\"1,2\"\"\nend\"".into(),
-        format!("\u{feff}{}\r\n,,,\r\n\x1a", clean.replace('\n', "\r\n")).into(),
-        clean.replace('\n', "\r").into(),
+        format!("\u{feff}{}\r\n,,,\r\n\x1a", ending_in("\r\n")).into(),
+        ending_in("\r").into(),
         "sep=;\nTitle\n\nNote;N ;ID;Bin;;\n;3;x;a;;\n\"café; \"\"1,2\"\"\nend\";0;y;b;;".into(),
         b"bin\tid\tn\tnote\twho\na\tx\t3\t\tRen\xE9\nb\ty\t0\t\"caf\xC3\xA9; \"\"1,2\"\"\nend\"\t12\"\n".into(),
         concat!(r#"{"bin":"a","id":"x","n":"3"}"#, "\n\n", r#"{"bin":"b","id":"y","n":0,"note":"café; \"1,2\"\nend"}"#)
@@ -110,6 +126,10 @@ fn a_bad_row_is_named_by_its_line_and_costs_no_other() {
         ("b,y,1,\"12\" pipe", "a quote opens"),
         ("b,y,1,spaced ", "the spaces around it"),
         ("b,y,1,1.23457E+15", "rounded"),
+        ("b,y,1,NULL", "`note` is \"NULL\": it may be a database's mark"),
+        ("b,y,1,\\N", "leave the cell empty"),
+        ("b,y,1.000,1.23457E+15", "; and `note` is"),
+        ("b,y,1,1.23457E+15,more", "; and `note` is"),
         ("\u{feff}bin,id,n,note", "names the columns again"),
         ("b,y,1,\"Al\nd,y,2,pipe 12\"", "all up to line 4"),
     ] {
@@ -117,8 +137,10 @@ fn a_bad_row_is_named_by_its_line_and_costs_no_other() {
         assert!(rows.len() == 3 && rows[1].starts_with("3: ") && rows[1].contains(cause), "{row}: {rows:?}");
         assert_eq!(rows[2], r#"/bins/c {"id":"z","n":4,"note":"q"}"#);
     }
-    let rows = read("fill --value id=x", "bin,n\ntotal,1\na,2\nTotal,3\n").unwrap();
-    assert!(rows[0].starts_with("/bins/total") && rows[2] == "4: it seems to be a row of totals", "{rows:?}");
+    let rows = read("fill --value id=x", "bin,n\ntotally,1\nSubtotal,1\na,2\nTotal,3\n,\nPrinted today,\n").unwrap();
+    assert!(rows[0].starts_with("/bins/totally") && rows[2].starts_with("/bins/a"), "{rows:?}");
+    assert!(rows[1].starts_with("3: it seems to be a row of totals"), "{rows:?}");
+    assert!(rows[3].starts_with("5: it seems to be a row of totals"), "{rows:?}");
     let rows = read("keep", "{\"bin\":\"a\"}\n{\"bin\":\n[]\n{\"bin\":\"a\",\"text\":\"\"}").unwrap();
     assert!(
         rows[0] == "1: it has no field `text`" && rows[1].starts_with("2: ") && rows[3].starts_with("/kept/a"),
@@ -134,6 +156,13 @@ fn an_input_that_fits_no_row_is_refused_with_its_cause() {
         ("fill", "bin,id,n,N\n", "two columns"),
         ("fill", "b\0i\0n\0", "not UTF-8"),
         ("fill", "[\n{}\n]", "one whole object on each line"),
+        ("fill", "[ {} ]", "one whole object on each line"),
+        ("fill --map note=remark", r#"{"bin":"a","id":"x","n":1,"remarks":"b"}"#, "has a field `remark`"),
+        (
+            "fill --each all --map note=each.remark",
+            r#"{"all":[{"bin":"a","id":"x","n":1}]}"#,
+            "has a field `each.remark`",
+        ),
         ("fill --map m=n", "n", "no parameter `m`"),
         ("fill --map note=remark", "bin,id,n\n", "no column `remark`"),
         ("fill --value n=1000", "n", "does not fit"),
@@ -221,4 +250,91 @@ fn a_pair_of_stray_quotes_hides_no_row() {
     }
     let address = read("fill", "bin,id,n,note\na,x,1,\"Al\n1 High St, Ely, Cambs, UK\"\n").unwrap();
     assert!(address[0].starts_with("/bins/a"), "{address:?}");
+}
+
+#[test]
+fn a_quoted_cell_keeps_every_byte() {
+    let rows = read("fill", "bin,id,n,note\r\na,x,1,\"1\r\n2\r3\n\u{feff}4\n\x1a\n\"\r\na,y,1,\"NULL\"\r\n").unwrap();
+    assert_eq!(rows[0], "/bins/a {\"id\":\"x\",\"n\":1,\"note\":\"1\\r\\n2\\r3\\n\u{feff}4\\n\\u001a\\n\"}");
+    assert_eq!(rows[1], r#"/bins/a {"id":"y","n":1,"note":"NULL"}"#);
+}
+
+#[test]
+fn bytes_that_the_encoding_lacks_reject_their_row() {
+    let half_a_pair = "\u{feff}bin,text\na,".encode_utf16().chain([0xd83d, 0x41]).flat_map(u16::to_le_bytes);
+    for (words, input) in [
+        ("keep --encoding shift_jis", b"bin,text\na,\x93\xfa\x96\n".to_vec()),
+        ("keep --encoding shift_jis", b"\n{\"bin\":\"a\",\"text\":\"\x93\xfa\x96 \"}".to_vec()),
+        ("keep", half_a_pair.collect()),
+    ] {
+        let rows = read(words, input).unwrap();
+        assert!(rows[0].starts_with("2: `text` is") && rows[0].contains("could not be decoded"), "{rows:?}");
+    }
+    assert_eq!(read("keep", "bin,text\na,\u{fffd}").unwrap(), ["/kept/a {\"text\":\"\u{fffd}\"}"]);
+}
+
+#[test]
+fn a_field_of_json_is_read_as_a_gateway_reads_it() {
+    for (words, line, wanted) in [
+        ("fill", r#"{"bin":"a","id":"x","n":1,"\u006e":2}"#, "1: it has the field `n` twice"),
+        ("fill --map n=m.n", r#"{"bin":"a","id":"x","m":{"n":1},"m":{}}"#, "1: it has the field `m` twice"),
+        ("fill --each m", r#"{"m":[{"bin":"a","id":"x","n":1,"n":2}]}"#, "1: it has the field `n` twice"),
+        ("fill --each m", r#"{"m":[],"m":[]}"#, "1: it has the field `m` twice"),
+        ("summed", r#"{"bin":"a","entries":[{"id":"x","n":1,"n":2}]}"#, "`n`: expected only one value"),
+        ("fill", r#"{"bin":"a","id":"x","n":1.00000000000000000001}"#, "1: `n` is 1.00000000000000000001"),
+        ("fill", r#"{"bin":"a","id":"x","n":1,"Note":"b"}"#, "1: it has no field `note`, but has `Note`"),
+        ("fill", r#"{"bin":"a","id":"x","n":1,"z":"\ud83d","z":1e999}"#, r#"/bins/a {"id":"x","n":1}"#),
+    ] {
+        let rows = read(words, line).unwrap();
+        assert!(rows.len() == 1 && rows[0].contains(wanted), "{line}: {rows:?}");
+    }
+    let sparse = format!("{}{}", "{\"bin\":\"a\",\"id\":\"x\",\"n\":1}\n".repeat(3000), r#"{"remark":"b"}"#);
+    assert_eq!(read("fill --map note=remark", sparse).unwrap().len(), 3001);
+}
+
+#[test]
+fn a_reject_means_what_its_row_did_under_the_same_options() {
+    let latin = |text| encoding_rs::WINDOWS_1252.encode(text).0.into_owned();
+    let with_a_note = r#"/bins/a {"id":"x","n":7,"note":"café"}"#;
+    for (words, input, wanted) in [
+        ("fill --encoding windows-1252", latin("bin,id,n,note\na,x,1000,café"), with_a_note),
+        ("fill --encoding windows-1252", latin(r#"{"bin":"a","id":"x","n":1000,"note":"café"}"#), with_a_note),
+        ("fill --map note=remark", "bin,id,n,remark\na,x,1000,".into(), r#"/bins/a {"id":"x","n":7}"#),
+        ("fill --map note=ID", "bin,id,n\na,x,1000".into(), r#"/bins/a {"id":"x","n":7,"note":"x"}"#),
+        (
+            "fill --each v.all --map note=v.note --map bin=key",
+            r#"{"key":"a","v":{"note":"café","all":[{"id":"x","n":1000}],"other":[1000]}}"#.into(),
+            with_a_note,
+        ),
+        ("fill", latin("bin,id,n,note\na,x,1000,café"), "could not be decoded"),
+        ("fill", r#"{"bin":"a","id":"x","id":"y","n":1000}"#.into(), "`id` twice"),
+    ] {
+        let row = rows_of(PROGRAM, words, input).unwrap().remove(0);
+        assert!(row.call.is_err(), "{words}");
+        for in_ascii in [false, true] {
+            let reject = report::reject(&row, "why", in_ascii);
+            assert!(!in_ascii || reject.is_ascii(), "{reject}");
+            assert!(read(words, &*reject).unwrap()[0].ends_with("corrected this: why"), "{reject}");
+            let rows = read(words, reject.replace(r#""_error":"why","#, "").replace("1000", "7")).unwrap();
+            assert!(rows.len() == 1 && rows[0].contains(wanted), "{reject}: {rows:?}");
+        }
+    }
+}
+
+#[test]
+fn a_seal_that_may_yet_come_chooses_no_increment() {
+    let lines = concat!(r#"{"key":"a","value":1}"#, "\n", r#"{"key":"b","value":1,"sealed":7}"#);
+    let rows = read("noted --export-of closing", lines).unwrap();
+    assert!(rows[0].starts_with("1: its key is not sealed") && rows[1] == r#"/noted/b {"sealed":7}"#, "{rows:?}");
+    assert_eq!(read("ended --export-of closing", lines).unwrap(), ["/ended/a {}", r#"/ended/b {"sealed":7}"#]);
+}
+
+#[test]
+fn an_exported_value_is_not_counted_through_a_close_or_a_read() {
+    for (words, line) in [
+        ("closed --export-of seen", r#"{"key":"a","value":[1]}"#),
+        ("looked --export-of total", r#"{"key":"a","value":1}"#),
+    ] {
+        assert!(read(words, line).is_err_and(|error| error.contains("--values-are-final")), "{words}");
+    }
 }

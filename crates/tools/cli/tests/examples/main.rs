@@ -71,6 +71,7 @@ mod rotation;
 mod runbook;
 mod seats;
 mod sending;
+mod sending_under_faults;
 mod served_errors;
 mod service;
 mod settings;
