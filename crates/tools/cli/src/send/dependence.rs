@@ -64,6 +64,16 @@ pub fn identity_of(merge: &Merge) -> impl Iterator<Item = &Expr> {
     merge.identity.iter().chain([&merge.key.value]).chain(entry_keys(&merge.path))
 }
 
+/// These expressions with each record taken apart, and without the numbers that are written in the program.
+pub fn varying_parts<'e>(expressions: impl IntoIterator<Item = &'e Expr>) -> Vec<&'e Expr> {
+    let parts = |expression: &'e Expr| match &expression.kind {
+        ExprKind::Record(fields) => varying_parts(Vec::from_iter(fields)),
+        ExprKind::Int(_) => Vec::new(),
+        _ => vec![expression],
+    };
+    expressions.into_iter().flat_map(parts).collect()
+}
+
 pub struct Dependence(HashMap<VarId, BTreeSet<VarId>>);
 
 impl Dependence {

@@ -9,7 +9,7 @@ use becalm_interpret::{Context, EVENT_BUDGET, Scope, Value};
 use becalm_ir::{BinaryOp, Builtin, Expr, ExprKind, Flow, Op, Pattern, Program, Request, StateId, Step, StepId, VarId};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::dependence::{Dependence, Unknown, identity_of};
+use super::dependence::{Dependence, Unknown, identity_of, varying_parts};
 
 pub struct Forecaster<'p> {
     program: &'p Program,
@@ -210,7 +210,7 @@ impl<'p> Compiler<'p> {
                     nodes.push(Node::Fold { state, key: self.key(&key.value), is_late });
                 }
                 Op::Merge(merge) if !self.has_a_once && merge.identity.is_some() && merge.clauses.is_empty() => {
-                    let parts = identity_of(merge).map(|it| self.term(it)).collect();
+                    let parts = varying_parts(identity_of(merge)).into_iter().map(|it| self.term(it)).collect();
                     nodes.push(Node::Identity { step: step.id, parts, rest: vec![self.term(&merge.value)] });
                 }
                 _ => {}

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use becalm_ir::{Expr, ExprKind, Op, Program, Request, StepId};
 
-use super::dependence::identity_of;
+use super::dependence::{identity_of, varying_parts};
 use super::forecast::Identity;
 
 /// Between this many of the latest rows and twice as many are remembered, in at most 60 MB.
@@ -35,7 +35,7 @@ impl Repeats {
                 Op::Merge(merge) => (identity_of(merge).collect(), "both amounts are added"),
                 _ => return None,
             };
-            Some((step.id, format!("has the same {}, so {consequence}", names(parts))))
+            Some((step.id, format!("has the same {}, so {consequence}", names(varying_parts(parts)))))
         });
         Repeats { consequences: consequences.collect(), seen: Default::default() }
     }
