@@ -22,6 +22,9 @@ pub struct Objects {
     each: Option<Each>,
 }
 
+/// A row's line, its text, and what is wrong with it if that is already known.
+type JsonRow = (u64, Vec<u8>, Result<()>);
+
 struct Each {
     field: String,
     /// The fields that each row has a copy of.
@@ -119,8 +122,7 @@ impl Objects {
         Objects { lines, each }
     }
 
-    /// A row's line, its text, and what is wrong with it if that is already known.
-    pub fn next(&mut self) -> Result<Option<(u64, Vec<u8>, Result<()>)>> {
+    pub fn next(&mut self) -> Result<Option<JsonRow>> {
         loop {
             if let Some(Each { line, around: (text, at), elements, .. }) = &mut self.each
                 && let Some(element) = elements.next()
