@@ -100,6 +100,7 @@ pub fn of_cell(program: &Program, ty: &Type, cell: &Cell) -> Result<Value> {
                 "a spreadsheet seems to have rounded a long number. Import its column as text, or put quotes around it"
             )
         }
+        Type::Text(None) if cell.is_quoted || trimmed == text => Ok(text.into()),
         Type::Text(_) => match Value::from_text(text, ty, program) {
             Ok(value) if cell.is_quoted || trimmed == text => Ok(value),
             Ok(_) => bail!("the spaces around it may or may not belong to it. Remove them, or put quotes around it"),

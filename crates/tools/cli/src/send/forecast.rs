@@ -3,11 +3,10 @@
 //! It follows the request's flow with the interpreter. Where the row alone does not decide the way, it takes every way.
 
 use std::collections::BTreeSet;
-use std::hash::{Hash, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use becalm_interpret::{Context, EVENT_BUDGET, Scope, Value};
 use becalm_ir::{BinaryOp, Builtin, Expr, ExprKind, Flow, Op, Pattern, Program, Request, StateId, Step, StepId, VarId};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use super::dependence::{Dependence, Unknown, identity_of, varying_parts};
 
@@ -168,7 +167,7 @@ impl Term<'_> {
 }
 
 fn digest(terms: &[Term], scope: &mut Scope) -> Option<u64> {
-    let mut hasher = Xxh3Default::new();
+    let mut hasher = DefaultHasher::new();
     for term in terms {
         match term.expression.map(|it| &it.kind) {
             None | Some(ExprKind::Var(_)) => {

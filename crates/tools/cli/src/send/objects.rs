@@ -13,8 +13,8 @@ use super::columns::EACH;
 use super::lines::{Line, Lines};
 use super::table::is_named;
 
-/// Its names and values in turn.
-pub struct Object<'j>(Vec<JsonText<'j>>);
+/// The name of each member, that name as it is written, and its value.
+pub struct Object<'j>(Vec<(Cow<'j, str>, &'j str, JsonText<'j>)>);
 
 /// The objects of an input: one for each line, or with `--each` one for each element of a line's array.
 pub struct Objects {
@@ -40,19 +40,23 @@ impl<'j> Object<'j> {
         let json = JsonText::parse(bytes).map_err(|error| {
             anyhow!("it is not a JSON object: {}", error.0.replace(" at line 1 column ", " at column "))
         })?;
-        json.parts('{').map(Object).context("it is not a JSON object")
+        Object::of(json).context("it is not a JSON object")
     }
 
-    /// The name of each member, that name as it is written, and its value.
-    pub fn members(&self) -> impl Iterator<Item = (Cow<'j, str>, &'j str, JsonText<'j>)> {
-        self.0.chunks(2).map(|member| {
-            let written = member[0].as_str();
+    fn of(json: JsonText<'j>) -> Option<Object<'j>> {
+        let member = |pair: &[JsonText<'j>]| {
+            let written = pair[0].as_str();
             let name = match written.contains('\\') {
                 true => Cow::Owned(serde_json::from_str(written).unwrap_or_else(|_| written.into())),
                 false => Cow::Borrowed(&written[1..written.len() - 1]),
             };
-            (name, written, member[1])
-        })
+            (name, written, pair[1])
+        };
+        Some(Object(json.parts('{')?.chunks(2).map(member).collect()))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (&str, &'j str, JsonText<'j>)> {
+        self.0.iter().map(|(name, written, value)| (&**name, *written, *value))
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -84,7 +88,7 @@ impl<'j> Object<'j> {
         let first = found.next();
         ensure!(found.next().is_none(), "it has the field `{name}` twice");
         if first.is_none()
-            && let Some((other, ..)) = self.members().find(|it| !name.starts_with('_') && is_named(&it.0, name))
+            && let Some((other, ..)) = self.members().find(|it| !name.starts_with('_') && is_named(it.0, name))
         {
             anyhow::bail!("it has no field `{name}`, but has `{other}`. Rename that, or give --map");
         }
@@ -94,11 +98,11 @@ impl<'j> Object<'j> {
     /// The text of an object with only these fields.
     fn keeping(&self, columns: &[&str]) -> String {
         let kept = self.members().filter_map(|(name, written, value)| {
-            let inner = Vec::from_iter(columns.iter().filter_map(|it| it.strip_prefix(&*name)?.strip_prefix('.')));
-            match columns.iter().any(|column| is_named(&name, column)) {
+            let inner = Vec::from_iter(columns.iter().filter_map(|it| it.strip_prefix(name)?.strip_prefix('.')));
+            match columns.iter().any(|column| is_named(name, column)) {
                 true => Some(format!("{written}:{}", value.as_str())),
                 false if inner.is_empty() => None,
-                false => Some(format!("{written}:{}", Object(value.parts('{')?).keeping(&inner))),
+                false => Some(format!("{written}:{}", Object::of(value)?.keeping(&inner))),
             }
         });
         format!("{{{}}}", Vec::from_iter(kept).join(","))
@@ -106,7 +110,7 @@ impl<'j> Object<'j> {
 }
 
 fn field_of<'j>(json: JsonText<'j>, column: &str) -> Result<Option<JsonText<'j>>> {
-    json.parts('{').map_or(Ok(None), |members| Object(members).field(column))
+    Object::of(json).map_or(Ok(None), |object| object.field(column))
 }
 
 impl Objects {

@@ -183,7 +183,7 @@ impl Report {
 pub fn reject(row: &Row, why: &str, in_ascii: bool) -> String {
     let fields = match Object::parse(&row.fields) {
         Ok(object) => {
-            let kept = object.members().filter(|(name, ..)| name != "_line" && name != "_error");
+            let kept = object.members().filter(|&(name, ..)| name != "_line" && name != "_error");
             kept.map(|(_, name, value)| format!(",{name}:{}", value.as_str())).collect()
         }
         Err(_) => format!(r#","_text":{}"#, Json::from(String::from_utf8_lossy(&row.fields))),

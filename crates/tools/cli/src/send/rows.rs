@@ -5,7 +5,7 @@ use becalm_interpret::{MAX_BODY_BYTES, Value};
 use becalm_ir::{Program, Request, Segment, Type};
 use hyper::body::Bytes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
 
 use super::backfill::{self, Backfill};
 use super::columns::{self, EACH, Parameter, Source};
@@ -44,6 +44,8 @@ pub struct Rows<'p> {
     program: &'p Program,
     request: &'p Request,
     parameters: Vec<Parameter<'p>>,
+    /// Their indexes in the order of their names, which is that of a body's fields.
+    by_name: Vec<usize>,
     input: Input,
     backfill: Option<Backfill>,
     each: Option<String>,
@@ -127,7 +129,10 @@ impl<'p> Rows<'p> {
         if forecaster.has_an_unknown_key {
             eprintln!("note: a key of `{}` cannot be computed from a row, so the rows go one at a time", request.name);
         }
+        let mut by_name = Vec::from_iter(0..parameters.len());
+        by_name.sort_by_key(|&index| parameters[index].name);
         Ok(Rows {
+            by_name,
             program,
             request,
             parameters,
@@ -192,7 +197,7 @@ impl<'p> Rows<'p> {
 
     fn row(&mut self, line: u64, fields: Vec<u8>, Reading { values, flaws }: Reading) -> Row {
         let call = match flaws.is_empty() {
-            true => self.call(values.iter().flatten()).map_err(|error| format!("{error:#}")),
+            true => self.call(&values).map_err(|error| format!("{error:#}")),
             false => Err(flaws.join("; and ")),
         };
         let known = self.parameters.iter().zip(values).filter_map(|(it, value)| Some((it.id, value?)));
@@ -212,30 +217,47 @@ impl<'p> Rows<'p> {
         Row { line, fields, call, warning }
     }
 
-    fn call<'v>(&self, values: impl Iterator<Item = &'v Value>) -> Result<Call> {
-        let json = self.parameters.iter().zip(values).map(|(it, value)| (it, value.to_json(it.ty, self.program)));
-        let (mut rest, mut target) = (Vec::from_iter(json.filter(|it| !it.1.is_null())), String::new());
-        let escaped = |json: &Json| match json {
-            Json::String(text) => utf8_percent_encode(text, ESCAPED).to_string(),
-            other => utf8_percent_encode(&other.to_string(), ESCAPED).to_string(),
+    /// `values` has one for each parameter.
+    fn call(&self, values: &[Option<Value>]) -> Result<Call> {
+        let (mut target, mut body) = (String::with_capacity(64), Vec::new());
+        let given = |index: usize| {
+            let (parameter, value) = (&self.parameters[index], values[index].as_ref()?);
+            (!matches!(parameter.ty, Type::Option(_)) || *value != Value::NONE).then_some((parameter, value))
+        };
+        let all = || (0..values.len()).filter_map(given);
+        let is_in_path = |it: &Parameter| self.request.path.contains(&Segment::Param(it.id));
+        let push = |target: &mut String, (parameter, value): (&Parameter, &Value)| match value {
+            Value::Text(text) => target.extend(utf8_percent_encode(text, ESCAPED)),
+            _ => match value.to_json(parameter.ty, self.program) {
+                Json::String(text) => target.extend(utf8_percent_encode(&text, ESCAPED)),
+                other => target.extend(utf8_percent_encode(&other.to_string(), ESCAPED)),
+            },
         };
         for segment in &self.request.path {
             target.push('/');
             match segment {
                 Segment::Literal(text) => target.extend(utf8_percent_encode(text, ESCAPED)),
-                Segment::Param(id) => target.extend(rest.extract_if(.., |it| it.0.id == *id).map(|it| escaped(&it.1))),
+                Segment::Param(id) => all().filter(|it| it.0.id == *id).for_each(|it| push(&mut target, it)),
             }
         }
         target.extend(target.is_empty().then_some('/'));
-        let mut body = Vec::new();
         if self.request.method.has_body() {
-            serde_json::to_writer(
-                &mut body,
-                &Map::from_iter(rest.into_iter().map(|(it, json)| (it.name.into(), json))),
-            )?;
+            body.reserve(64);
+            body.push(b'{');
+            for (parameter, value) in self.by_name.iter().copied().filter_map(given).filter(|it| !is_in_path(it.0)) {
+                body.extend((body.len() > 1).then_some(b','));
+                serde_json::to_writer(&mut body, parameter.name)?;
+                body.push(b':');
+                match value {
+                    Value::Text(text) => serde_json::to_writer(&mut body, text)?,
+                    _ => serde_json::to_writer(&mut body, &value.to_json(parameter.ty, self.program))?,
+                }
+            }
+            body.push(b'}');
         } else {
-            for (index, (parameter, json)) in rest.iter().enumerate() {
-                target += &format!("{}{}={}", if index == 0 { '?' } else { '&' }, parameter.name, escaped(json));
+            for (index, given) in all().filter(|it| !is_in_path(it.0)).enumerate() {
+                target.extend([if index == 0 { "?" } else { "&" }, given.0.name, "="]);
+                push(&mut target, given);
             }
         }
         ensure!(target.len() <= LONGEST_TARGET, "its URL would be over 16 KiB");
