@@ -9,6 +9,7 @@ use serde_json::json;
 use crate::{Answer, Context, Invalid, JsonText, Value};
 
 pub const MAX_BODY_BYTES: usize = 64 * 1024;
+const MAX_SIGNED_BODY_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct HttpRequest<'r> {
@@ -88,8 +89,12 @@ impl<'p> Context<'p> {
         }
         let claims = request.token.map(|token| self.claims(request, &verify(Signed::Token(token))?)).transpose();
         let claims = claims.map_err(|detail| Answer::problem(401, "unauthorized", &detail))?.unwrap_or_default();
-        if http.body.len() > MAX_BODY_BYTES {
-            return Err(Answer::problem(413, "too_large", "The body is over 64 KiB."));
+        let (longest, detail) = match request.signature {
+            Some(_) => (MAX_SIGNED_BODY_BYTES, "The body is over 8 MiB, or is over 64 KiB and has no signature."),
+            None => (MAX_BODY_BYTES, "The body is over 64 KiB."),
+        };
+        if http.body.len() > longest {
+            return Err(Answer::problem(413, "too_large", detail));
         }
         if let Some((scheme, secrets)) = request.signature.zip(secret) {
             verify(Signed::Body { scheme, secrets }).map_err(|detail| Answer::problem(401, "unauthorized", &detail))?;

@@ -166,8 +166,10 @@ impl Route {
         if let Some(Err(detail)) = self.token.map(|it| it.admit(settings, arrived, request.authorization, params)) {
             return Err(problem(401, "unauthorized", detail.as_bytes()));
         }
-        let Some(body) = request.body else {
-            return Err(problem(413, "too_large", format!("The body must be at most {MAX_BODY} bytes.").as_bytes()));
+        let longest = Request::longest_body(self.signature.is_some());
+        let Some(body) = request.body.filter(|body| body.len() <= longest) else {
+            let longest = if request.signature.is_some() { longest } else { MAX_BODY };
+            return Err(problem(413, "too_large", format!("The body must be at most {longest} bytes.").as_bytes()));
         };
         if let Some(scheme) = self.signature {
             let secrets = secret.expect("a webhook has a secret");

@@ -292,7 +292,8 @@ impl Partial {
     }
 
     fn is_too_large(&self) -> bool {
-        matches!(self.next, Next::Bytes(left) | Next::Chunk(left) if left > (MAX_BODY - self.body.len()) as u64)
+        let room = Request::longest_body(self.signature.is_some()) - self.body.len();
+        matches!(self.next, Next::Bytes(left) | Next::Chunk(left) if left > room as u64)
     }
 
     /// Whether the body is now complete, or known to be too large.
@@ -317,9 +318,18 @@ impl Partial {
     fn take_bytes(&mut self, input: &mut &[u8], left: u64) -> u64 {
         let (bytes, rest) = input.split_at(left.min(input.len() as u64) as usize);
         *input = rest;
-        self.body.extend_from_slice(bytes);
+        extend_body(&mut self.body, bytes);
         left - bytes.len() as u64
     }
+}
+
+/// A long body grows by a quarter at a time, since all of its capacity counts against the server's memory.
+#[inline]
+pub(super) fn extend_body(body: &mut Vec<u8>, bytes: &[u8]) {
+    if body.len() > MAX_BODY && body.capacity() - body.len() < bytes.len() {
+        body.reserve_exact(bytes.len().max(body.len() / 4));
+    }
+    body.extend_from_slice(bytes);
 }
 
 fn after_line(next: Next, line: &[u8]) -> Option<Next> {

@@ -17,6 +17,7 @@ mod origins;
 mod outgoing;
 mod random;
 #[cfg(target_os = "linux")]
+mod signed_bodies;
 mod surges;
 mod tls;
 

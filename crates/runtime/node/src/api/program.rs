@@ -308,7 +308,7 @@ pub struct Request<'a> {
     pub signature: Option<&'a [u8]>,
     /// Whether its `Accept` [names server-sent events](Request::names_events).
     pub accepts_events: bool,
-    /// The body, or `None` if it was over [`MAX_BODY`].
+    /// The body, or `None` if it was over [the longest](Request::longest_body).
     pub body: Option<&'a [u8]>,
 }
 
@@ -321,6 +321,12 @@ impl Request<'_> {
             && accept.split(|byte| b",;".contains(byte)).any(|it| it.trim_ascii().eq_ignore_ascii_case(EVENTS))
     }
 
+    /// The longest body that is taken. A webhook's sender cannot be asked for a shorter one.
+    #[inline]
+    pub fn longest_body(is_signed: bool) -> usize {
+        if is_signed { MAX_SIGNED_BODY } else { MAX_BODY }
+    }
+
     /// Whether the sender of a webhook signs its body in a header of this name.
     #[inline]
     pub fn is_a_signature(name: &[u8]) -> bool {
@@ -330,6 +336,7 @@ impl Request<'_> {
 }
 
 pub const MAX_BODY: usize = 64 * 1024;
+pub const MAX_SIGNED_BODY: usize = 8 << 20;
 
 /// Why an expression or a step gives no value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES, Routed};
+use becalm_interpret::{Answer, HttpRequest, Routed};
 use becalm_ir::Op;
 use becalm_net::http::events::{CONTENT_TYPE, UNBUFFERED};
 use becalm_net::http::origins::{Origins, Page};
@@ -43,12 +43,15 @@ async fn respond(
     request: Request<Incoming>,
 ) -> hyper::Result<Response<Either<Full<Bytes>, Channel<Bytes>>>> {
     let (head, body) = request.into_parts();
+    let signatures = head.headers.iter().filter(|(name, _)| becalm_node::Request::is_a_signature(name.as_ref()));
+    let signature = signatures.last().map(|(_, value)| value.as_bytes());
+    let longest = becalm_node::Request::longest_body(signature.is_some());
     let http = HttpRequest {
         // The library leaves out the body of the answer to a HEAD.
         method: if head.method == Method::HEAD { "GET" } else { head.method.as_str() },
         target: head.uri.path_and_query().map_or("/", |target| target.as_str()),
         authorization: head.headers.get("authorization").and_then(|value| str::from_utf8(value.as_bytes()).ok()),
-        body: &read_body(body).await?,
+        body: &read_body(body, longest).await?,
     };
     let page =
         head.headers.get_all("origin").iter().fold(Page::Absent, |page, it| origins.page_after(page, it.as_bytes()));
@@ -58,8 +61,7 @@ async fn respond(
             if own.body.is_empty() { response } else { response.header("content-type", "application/problem+json") };
         return Ok(response.body(Either::Left(Full::from(own.body))).expect("the status and headers are well formed"));
     }
-    let signatures = head.headers.iter().filter(|(name, _)| becalm_node::Request::is_a_signature(name.as_ref()));
-    let answer = match events.route(http, signatures.last().map(|(_, value)| value.as_bytes())) {
+    let answer = match events.route(http, signature) {
         _ if !is_unambiguous(&head) => {
             Answer::problem(400, "invalid", "Send one valid Host header, and at most one Authorization.")
         }
@@ -80,7 +82,7 @@ async fn respond(
     };
     let response = begin(answer.status, page);
     let response = answer.headers().iter().fold(response, |response, (name, value)| response.header(*name, *value));
-    let response = if http.body.len() > MAX_BODY_BYTES { response.header("connection", "close") } else { response };
+    let response = if http.body.len() > longest { response.header("connection", "close") } else { response };
     let body = if answer.has_content() { answer.body.to_string() } else { String::new() };
     Ok(response.body(Either::Left(Full::from(body))).expect("the status and headers are well formed"))
 }
@@ -118,14 +120,14 @@ fn is_unambiguous(head: &Parts) -> bool {
         && !is_repeated("authorization")
 }
 
-/// Gives more than the most that is allowed as soon as the body is known to be longer. The rest is then read and dropped, so
+/// Gives more than any route takes as soon as the body is known to be over the `longest`. The rest is then read and dropped, so
 /// that a client which listens only afterwards is there for the refusal.
-async fn read_body(mut body: Incoming) -> hyper::Result<Vec<u8>> {
+async fn read_body(mut body: Incoming, longest: usize) -> hyper::Result<Vec<u8>> {
     let mut kept = Vec::new();
-    while body.size_hint().lower().saturating_add(kept.len() as u64) <= MAX_BODY_BYTES as u64 {
+    while body.size_hint().lower().saturating_add(kept.len() as u64) <= longest as u64 {
         let Some(frame) = body.frame().await else { return Ok(kept) };
         kept.extend(frame?.into_data().unwrap_or_default());
     }
     tokio::spawn(timeout(DRAIN_LIMIT, async move { while let Some(Ok(_)) = body.frame().await {} }));
-    Ok(vec![0; MAX_BODY_BYTES + 1])
+    Ok(vec![0; becalm_node::MAX_SIGNED_BODY + 1])
 }

@@ -6,11 +6,11 @@
 use std::borrow::Cow;
 use std::mem::replace;
 
-use becalm_node::{MAX_BODY, Request};
+use becalm_node::Request;
 
 use crate::http::Response;
 use crate::http::origins::{Origins, Page};
-use crate::http::parse::{MAX_HEAD, MAX_HEADERS, number};
+use crate::http::parse::{MAX_HEAD, MAX_HEADERS, extend_body, number};
 
 #[derive(Default)]
 pub struct Incoming {
@@ -154,8 +154,8 @@ impl Fields {
 impl Incoming {
     pub fn add_to_body(&mut self, bytes: &[u8]) {
         self.received += bytes.len() as u64;
-        match self.received <= MAX_BODY as u64 {
-            true => self.body.extend_from_slice(bytes),
+        match self.received <= self.longest_body() {
+            true => extend_body(&mut self.body, bytes),
             false => self.body = Vec::new(),
         }
     }
@@ -167,7 +167,11 @@ impl Incoming {
     }
 
     pub fn is_too_large(&self) -> bool {
-        self.received.max(self.content_length.unwrap_or(0)) > MAX_BODY as u64
+        self.received.max(self.content_length.unwrap_or(0)) > self.longest_body()
+    }
+
+    fn longest_body(&self) -> u64 {
+        Request::longest_body(self.signature.is_some()) as u64
     }
 
     /// Whether the body is as long as the head said.
