@@ -150,6 +150,15 @@ impl SettingValue {
             }),
         }
     }
+
+    /// Whether reads go on giving this for a second, which it may take to tell. A file that is being written has only the
+    /// start of its text, and the start of a secret is easy to guess.
+    pub fn stays(&self, read: &Result<String, String>) -> bool {
+        (0..10).all(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            self.read() == *read
+        })
+    }
 }
 
 /// Cuts off the blank lines at the end, and the blanks after a number or a truth value. Those after any other text may be meant.

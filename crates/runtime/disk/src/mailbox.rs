@@ -23,6 +23,7 @@ pub enum Report {
     KeySets {
         values: Vec<(usize, String)>,
         unusable: u64,
+        shared: Vec<String>,
     },
     /// The process has had SIGTERM.
     Drain,

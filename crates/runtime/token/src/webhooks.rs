@@ -1,6 +1,7 @@
 //! The signatures of webhooks: an HMAC-SHA256 of the body's bytes, in the form that each sender gives it.
 //!
 //! A setting has one secret on each line, and any of them will do. So a new secret can be added before the sender has it.
+//! A line that begins with `#` is a comment, unless it is the setting's only word.
 
 use constant_time_eq::constant_time_eq;
 use data_encoding::{BASE64, HEXLOWER};
@@ -20,13 +21,20 @@ pub enum Scheme {
 }
 
 fn each_of(secrets: &str) -> impl Iterator<Item = &str> {
-    secrets.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|secret| !secret.is_empty())
+    let secrets = secrets.trim_start_matches('\u{feff}').trim();
+    let is_one_word = secrets.len() > 1 && !secrets.contains(char::is_whitespace);
+    secrets.lines().map(str::trim).filter(move |line| !line.is_empty() && (is_one_word || !line.starts_with('#')))
 }
 
 impl Scheme {
     /// An error ends a sentence about the setting.
     pub fn check_secrets(secrets: &str) -> Result<(), String> {
         each_of(secrets).next().map(drop).ok_or_else(|| "must have a webhook's secret, or one on each line".into())
+    }
+
+    /// Whether two settings have a secret in common, so that a body which is signed for one passes for the other.
+    pub fn share_a_secret(one: &str, other: &str) -> bool {
+        each_of(one).any(|secret| each_of(other).any(|it| it == secret))
     }
 
     /// The header that signs a body with the first of the secrets, so many seconds after 1970.

@@ -60,3 +60,20 @@ fn stripe_may_send_several_signatures_of_which_only_a_fresh_v1_counts() {
         assert!(!passes(Stripe, "whsec_first", &renewed, later), "{renewed}");
     }
 }
+
+#[test]
+fn a_comment_is_no_secret() {
+    let signed_with = |word: &str| GitHub.sign(word, BODY, NOW);
+    assert!(passes(GitHub, "#old\nnew\n", &signed_with("new"), NOW));
+    for secrets in ["#old\nnew\n", "new\n  #old", "#old\n#older"] {
+        assert!(!passes(GitHub, secrets, &signed_with("#old"), NOW), "{secrets}");
+    }
+    assert!(["# none yet", "#", "#a\n#b"].into_iter().all(|secrets| Scheme::check_secrets(secrets).is_err()));
+    assert!(passes(GitHub, "#x7k\n", &signed_with("#x7k"), NOW), "a lone word is a secret");
+}
+
+#[test]
+fn settings_share_a_secret_if_any_line_is_in_both() {
+    assert!(Scheme::share_a_secret("a\r\nb", " b \nc"));
+    assert!(!Scheme::share_a_secret("# shop\n\na", "# shop\n\nab"));
+}

@@ -46,6 +46,7 @@ mod send;
 mod served_errors;
 mod settings;
 mod shape;
+mod shared_secrets;
 mod show;
 mod signatures;
 mod sim;

@@ -60,6 +60,12 @@ pub struct Args {
     // you have checked the keys that `becalm old-tags` lists. There is no gain to measure. See `journal/old-data.md`.
     #[arg(long)]
     despite_old_tags: bool,
+    /// Pass although two webhooks have a secret in common, as two topics of one Shopify app must
+    // This keeps `status` useful for a sender that has one secret. It is off because a delivery for one route then passes at
+    // the other. Turn it on once each route tests the body. There is no gain to measure. See
+    // `journal/bugs/2701-one-secret-opens-two-webhooks.md`.
+    #[arg(long)]
+    despite_shared_secrets: bool,
     /// A node that takes longer to answer is down
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     timeout: u32,
@@ -153,6 +159,13 @@ fn report_on(args: &Args, cluster: Cluster, deadline: Instant) -> Result<Option<
         let found = Vec::from_iter(errors.into_iter().chain(tags.transpose()?.flatten()));
         report.healthy = found.is_empty();
         report.problems.extend(found);
+    }
+    if !args.ready
+        && !args.despite_shared_secrets
+        && let Some(problem) = crate::shared_secrets::problem(&cluster, &answers)
+    {
+        report.problems.push(problem);
+        report.healthy = false;
     }
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(printable(&text).as_bytes())?;

@@ -50,13 +50,14 @@ impl KeySets {
 
     /// An original may be deleted once `up` has read it, and its copy then stays.
     pub fn copy(&self) -> Result<()> {
-        let read = |file: &PathBuf| SettingValue::File { file: file.clone() }.read();
+        let source = |file: &PathBuf| SettingValue::File { file: file.clone() };
         for (copy, original) in &self.0 {
             let is_there = |it: &&Original| Original::at(&it.path) == *original;
             let Some(Original { path, .. }) = original.as_ref().filter(is_there) else { continue };
             // Gateways report an empty copy, and keep the keys that they have.
-            let text = read(path).unwrap_or_default();
-            if read(copy).as_ref() != Ok(&text) {
+            let read = source(path).read();
+            let text = read.as_deref().unwrap_or_default();
+            if source(copy).read().as_deref() != Ok(text) && source(path).stays(&read) {
                 files::write_durably(copy, text.as_bytes(), files::PRIVATE)?;
             }
         }

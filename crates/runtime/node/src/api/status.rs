@@ -93,6 +93,9 @@ pub struct Status {
     /// How many files of tokens' keys this gateway or front cannot read, or finds no key in.
     #[serde(default)]
     pub unusable_key_sets: u64,
+    /// The settings of webhooks that have a secret in common with another, at this gateway or front.
+    #[serde(default)]
+    pub shared_secrets: Vec<String>,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
     /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.

@@ -57,6 +57,8 @@ pub struct Gateway {
     pub settings: Rc<Settings>,
     /// See [`crate::Status::unusable_key_sets`].
     pub unusable_key_sets: u64,
+    /// See [`crate::Status::shared_secrets`].
+    pub shared_secrets: Vec<String>,
     /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
     /// The tasks that are waiting for a shard to answer a ping. An id may outlast its task here, and be used again.
@@ -142,6 +144,7 @@ impl Gateway {
             closed: Vec::new(),
             settings: settings.clone(),
             unusable_key_sets: 0,
+            shared_secrets: Vec::new(),
             tasks: env.new_map(),
             probing: Vec::new(),
             tick_at: env.now,

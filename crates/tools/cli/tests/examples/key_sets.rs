@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_token::Scheme;
 use serde_json::json;
 
 use crate::chat::{now, signed};
 use crate::client::Client;
 use crate::cluster::{Cluster, up_command};
 use crate::operations::wait_for;
+use crate::restored_folders::Desk;
 use crate::service::example;
 
 #[track_caller]
@@ -81,4 +83,44 @@ fn replicas_tell_which_keys_a_gateway_must_have() {
     let first = wait_for(common_digest);
     write("n");
     await_that(|| common_digest().is_some_and(|it| it != first));
+}
+
+const TWO_WEBHOOKS: &str = r#"
+setting created_secret: Secret
+setting paid_secret: Secret
+role Order by id: Int, replicas 3
+state paid at Order: Flag
+request create(id: Int) = POST "/created" signed by created_secret as github
+request pay(id: Int) = POST "/paid" signed by paid_secret as github
+create |> reply { id }
+pay |> merge true into paid[id] |> reply {}
+"#;
+
+#[test]
+fn a_secret_of_two_webhooks_fails_the_status_and_a_file_of_comments_withdraws_all() {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    let write = |name: &str, text: &str| std::fs::write(desk.path(name), text).unwrap();
+    write("orders.calm", TWO_WEBHOOKS);
+    let mut up = up_command(&desk.path("orders.calm"), &desk.path("cluster"), &[]);
+    for name in ["created_secret", "paid_secret"] {
+        write(name, "common");
+        up.arg(format!("--set-file={name}={}", desk.path(name).display()));
+    }
+    let cluster = Cluster::start(&mut up, &desk.path("cluster"));
+    let pays = |secret: &str| {
+        let signature = Scheme::GitHub.sign(secret, br#"{"id":1}"#, 0);
+        Client(cluster.address).send(&format!("Header x-hub-signature-256: {signature}\nPOST /paid {{\"id\":1}}")).0
+    };
+    let is_reported = || desk.says("status cluster").contains("--despite-shared-secrets");
+    assert!(desk.fails("status cluster").contains("paid_secret") && pays("common") == 200);
+    desk.ok("status cluster --despite-shared-secrets --wait 60");
+    desk.ok("status cluster --ready --wait 60");
+
+    write("paid_secret", "own");
+    await_that(|| !is_reported() && pays("own") == 200);
+    write("created_secret", "common\nown");
+    await_that(is_reported);
+    write("paid_secret", "# It has leaked.\n#own");
+    await_that(|| pays("own") == 401);
+    assert_eq!(pays("#own"), 401);
 }

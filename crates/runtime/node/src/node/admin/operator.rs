@@ -94,6 +94,7 @@ impl Node {
             status.gauges.push(("requests_in_flight".into(), gateway.requests() as u64));
             status.serves = Some(gateway.version);
             status.unusable_key_sets = gateway.unusable_key_sets;
+            status.shared_secrets = gateway.shared_secrets.clone();
             status.quiescent &= gateway.requests() == 0;
         }
         // A held shard may have forgotten its record, and have taken a new one from a leader whose disk knew no better.
