@@ -63,8 +63,9 @@ class Trials(Program):
                     reader, writer = await asyncio.open_connection(*self.rng.choice(clients.doors))
                     head = f"Host: audit\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\nAccept: text/event-stream\r\nConnection: close"
                     writer.write(f"GET /accounts/{args['account']}/log HTTP/1.1\r\n{head}\r\n\r\n".encode())
-                    await reader.readuntil(b"\r\n\r\n")
-                    while event := await reader.readuntil(b"\n\n"):
+                    is_a_stream = b"chunked" in await reader.readuntil(b"\r\n\r\n")
+                    while is_a_stream and (size := int(await reader.readuntil(b"\r\n"), 16)):
+                        event = await reader.readexactly(size + 2)
                         if event.startswith(b"data: "):
                             reply = json.loads(event.removeprefix(b"data: "))
                             clients.attempts.append(Attempt("history", args, began, time.monotonic(), 200, reply))

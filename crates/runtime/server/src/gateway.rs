@@ -7,6 +7,7 @@ use mio::Registry;
 
 use crate::live::LiveRequests;
 use crate::setup::NodeSetup;
+use becalm_net::http::events::problem_event;
 use becalm_net::http::origins::Origins;
 use becalm_net::http::{Limits, Response, Server, WORK_PER_ITERATION};
 use becalm_net::net::Source;
@@ -72,7 +73,9 @@ impl Gateway {
                 Some(openapi) if gets("/openapi.json") => Some(Response::json(200, openapi.as_bytes())),
                 _ if caller.late => {
                     self.shed += 1;
-                    Some(Response::problem(503, "refused", OVERLOADED))
+                    let refusal = Response::problem(503, "refused", OVERLOADED);
+                    let is_live = request.accepts_events && node.is_live(&request);
+                    Some(if is_live { Response::only_event(problem_event(&refusal.body)) } else { refusal })
                 }
                 _ if request.accepts_events && node.is_live(&request) => self.live.begin(now, node, caller, request),
                 _ => {

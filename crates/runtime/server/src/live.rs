@@ -1,12 +1,12 @@
 //! Live requests: each is made again whenever its reply may differ, and the replies that do are sent as events.
 //!
 //! Every run is a whole new request, with its token and a read of a majority. So an erasure, a token's end and an edit need no rule
-//! here: the next run fails, and that ends the stream. A run begins only when the last one's event has left. A read shows all
+//! here: the next run fails, and that ends the stream. Only 503 and 504 are first tried again. A run begins only when the last one's event has left. A read shows all
 //! that an earlier one did, so a stream never goes back. See `journal/live-reads.md`.
 
 use std::collections::{BTreeSet, HashMap};
 
-use becalm_net::http::events::{EventStreams, Feed, Told};
+use becalm_net::http::events::{EventStreams, Feed, Told, problem_event};
 use becalm_net::http::{Caller, Response, Server};
 use becalm_net::token_bucket::TokenBucket;
 use becalm_node::{MILLISECOND, Micros, Node, Reply, Request, RequestId, SECOND, Time};
@@ -62,6 +62,10 @@ impl Live {
     }
 }
 
+fn no_room() -> Response<'static> {
+    Response::problem(503, "refused", "This node has no room for another live request.")
+}
+
 impl LiveRequests {
     /// No new client can displace a live request, so those take at most half of the server's connections.
     pub fn new(connections: usize) -> LiveRequests {
@@ -88,7 +92,7 @@ impl LiveRequests {
         let (target, authorization) = (request.target.into(), request.authorization.map(Into::into));
         let mut live = Live { target, authorization, feed: Feed::default(), began: now, rested_at: now, due: None };
         let Some(left) = self.free_places.checked_sub(live.places()) else {
-            return Some(Response::problem(503, "refused", "This node has no room for another live request."));
+            return Some(no_room());
         };
         self.free_places = left;
         live.run(now, node, caller.id, caller.waited);
@@ -105,11 +109,18 @@ impl LiveRequests {
     pub fn respond(&mut self, now: Time, server: &mut Server, id: RequestId, reply: &Reply) {
         let live = self.all.get_mut(&id).expect("the request is live");
         live.rested_at = now + REST_PER_RUN * now.since(live.began);
+        let told = live.feed.tell(now, reply.status, &reply.body);
+        self.pass_on(now, server, id, told);
+    }
+
+    fn pass_on(&mut self, now: Time, server: &mut Server, id: RequestId, told: Told) {
         self.answered.push(id);
-        match live.feed.tell(now, reply.status, &reply.body) {
+        match told {
             Told::Nothing => return,
+            Told::Event(_) if !self.streams.has_room_for(server, id) => server.respond(now, id, no_room()),
             Told::Event(event) => return self.streams.send(now, server, id, event, false),
-            Told::LastEvent(event) => self.streams.send(now, server, id, event, true),
+            Told::LastEvent(event) if self.streams.is_open(id) => self.streams.send(now, server, id, event, true),
+            Told::LastEvent(event) => server.respond(now, id, Response::only_event(event)),
             Told::Error(status, problem) => server.respond(now, id, Response::json(status, problem)),
         }
         self.remove(id);
@@ -140,11 +151,11 @@ impl LiveRequests {
     pub fn advance(&mut self, now: Time, server: &mut Server, node: &mut Node) {
         self.streams.advance(now, server);
         for id in std::mem::take(&mut self.answered) {
-            let Some(rested_at) = self.all.get(&id).map(|live| live.rested_at) else {
+            let Some((rested_at, has_failed)) = self.all.get(&id).map(|it| (it.rested_at, it.feed.is_failing())) else {
                 node.end_live(id);
                 continue;
             };
-            let rest = if node.watch_live(now, id) { WATCHED_REST } else { UNWATCHED_REST };
+            let rest = if node.watch_live(now, id) && !has_failed { WATCHED_REST } else { UNWATCHED_REST };
             self.rest_until(id, rested_at.clamp(now + rest, now + WATCHED_REST));
         }
         for id in std::mem::take(node.woken_live()) {
@@ -156,7 +167,9 @@ impl LiveRequests {
         if server.is_draining() {
             let ready = self.resting.iter().map(|&(_, id)| id).filter(|&id| !self.streams.is_behind(id));
             let farewell = Reply::refused("This node is about to stop. Connect again.");
-            Vec::from_iter(ready).into_iter().for_each(|id| self.respond(now, server, id, &farewell));
+            for id in Vec::from_iter(ready) {
+                self.pass_on(now, server, id, Told::LastEvent(problem_event(&farewell.body)));
+            }
         }
         while let Some(&(due, id)) = self.resting.first()
             && due <= now

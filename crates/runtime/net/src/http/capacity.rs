@@ -97,6 +97,11 @@ impl Server {
 
     /// The most requests that clients should have open at this server in all, if it is short of time.
     pub fn most_requests(&self) -> Option<usize> {
-        self.capacity.shortage.map(|shortage| shortage.begun + shortage.offer)
+        self.most_requests_beside(0)
+    }
+
+    /// The same, for a balancer that leaves so many open streams of events out of its count.
+    pub fn most_requests_beside(&self, streams: usize) -> Option<usize> {
+        self.capacity.shortage.map(|shortage| shortage.begun.saturating_sub(streams) + shortage.offer)
     }
 }

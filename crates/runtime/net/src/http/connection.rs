@@ -197,6 +197,11 @@ impl Connection {
         self.socket.prepare(output, start)
     }
 
+    /// Whether the answer to the request that is being handled may be sent in chunks.
+    pub fn takes_chunks(&self) -> bool {
+        matches!(self.state, State::Handling(mode) if !mode.old)
+    }
+
     pub fn is_deferred(&self) -> bool {
         matches!(self.state, State::Deferred(_))
     }

@@ -1,7 +1,7 @@
 //! Server-sent events: responses that stay open, and carry the replies of a live request.
 //!
-//! To the rest of the server such a request is still being handled, so its hang-up is reported like any other, and a limit that
-//! is given to a balancer leaves room for it. A stream is given an event only when the one before has left. So it holds at most one, which its client must take as it would any response.
+//! To the rest of the server such a request is still being handled, so its hang-up is reported like any other.
+//! A stream is given an event only when the one before has left. So it holds at most one, which its client must take as it would any response.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::connection::{Activity, TRANSFER_LIMIT};
 use super::ids::Origin;
 use super::{Response, Server, heads};
+use crate::os::tcp;
 
 pub const CONTENT_TYPE: &str = "text/event-stream";
 /// Without this, nginx holds events back until its buffer is full.
@@ -18,6 +19,8 @@ pub const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
 const LONGEST_REPLY: usize = 1 << 20;
 /// A reply that is the same again gives a comment, if the stream has been quiet for this long. Proxies close silent ones.
 const QUIET: Micros = 3 * SECOND;
+/// Runs may get 503 or 504 for this long before the client is told. A stream is then still quiet for less than a balancer allows.
+const PATIENCE: Micros = 8 * SECOND;
 const RETRY_EVERY: Micros = 10 * MILLISECOND;
 
 /// What one client has been sent. `becalm run` uses this too.
@@ -25,6 +28,8 @@ const RETRY_EVERY: Micros = 10 * MILLISECOND;
 pub struct Feed {
     /// The digest of the last reply that was sent, and when anything last was.
     last: Option<(u128, Time)>,
+    /// Since when every run has had 503 or 504.
+    failing_since: Option<Time>,
 }
 
 /// What a live request's client is told of one answer.
@@ -33,29 +38,51 @@ pub enum Told {
     Nothing,
     Event(Vec<u8>),
     LastEvent(Vec<u8>),
-    /// The first answer is an error, so there is no stream: only this status and this problem document.
+    /// The first answer is an error that no repeat would mend, so there is no stream: only this status and this problem document.
     Error(u16, Vec<u8>),
 }
 
 impl Feed {
+    /// Whether the last run had 503 or 504, and so may have missed a change.
+    pub fn is_failing(&self) -> bool {
+        self.failing_since.is_some()
+    }
+
     pub fn tell(&mut self, now: Time, status: u16, json: &[u8]) -> Told {
         if json.len() > LONGEST_REPLY {
             let detail =
                 "The reply is over 1 MiB, which is too long for an event. Ask for it without text/event-stream.";
             return self.tell(now, 422, &Response::problem(422, "out_of_range", detail).body);
         }
-        // JSON that a program writes has no line break, but for one that may end an error.
-        let (event, digest) =
-            (|name: &[u8]| [name, b"data: ", json.trim_ascii_end(), b"\n\n"].concat(), xxh3_128(json));
+        let json = if matches!(status, 204 | 205) { b"null" } else { json };
+        self.failing_since = matches!(status, 503 | 504).then(|| self.failing_since.unwrap_or(now));
+        let digest = xxh3_128(json);
         let event = match self.last {
-            None if status >= 300 => return Told::Error(status, json.into()),
-            Some(_) if status >= 300 => return Told::LastEvent(event(b"event: problem\n")),
+            _ if self.failing_since.is_some_and(|since| now < since + PATIENCE) => return Told::Nothing,
+            None if status >= 300 && self.failing_since.is_none() => return Told::Error(status, json.into()),
+            _ if status >= 300 => return Told::LastEvent(problem_event(json)),
             Some((last, at)) if last == digest && now < at + QUIET => return Told::Nothing,
             Some((last, _)) if last == digest => b":\n\n".into(),
-            _ => event(b""),
+            _ => event(b"", json),
         };
         self.last = Some((digest, now));
         Told::Event(event)
+    }
+}
+
+/// JSON that a program writes has no line break, but for one that may end an error.
+fn event(name: &[u8], json: &[u8]) -> Vec<u8> {
+    [name, b"data: ", json.trim_ascii_end(), b"\n\n"].concat()
+}
+
+pub fn problem_event(problem: &[u8]) -> Vec<u8> {
+    event(b"event: problem\n", problem)
+}
+
+impl Response<'_> {
+    /// A whole stream of one event. An `EventSource` connects again after that, and never after any status but 200.
+    pub fn only_event(event: Vec<u8>) -> Response<'static> {
+        Response { content_type: CONTENT_TYPE, ..Response::json(200, event) }
     }
 }
 
@@ -68,10 +95,18 @@ pub struct EventStreams {
     retry_at: Time,
     /// The memory of all that is unsent over HTTP/2. Over HTTP/1.1 a connection holds that, and the server counts it.
     pub unsent_bytes: usize,
+    /// For the serial number of each connection that has streams, how many it has, and the memory of its session.
+    sessions: HashMap<u64, (usize, usize)>,
+    session_bytes: usize,
 }
 
 struct Stream {
     origin: Origin,
+    /// The serial number of its connection.
+    serial: u64,
+    is_chunked: bool,
+    /// How many bytes its client's machine had acknowledged, when that last took more or had taken all.
+    acknowledged: (u64, Time),
     unsent: Vec<u8>,
     sent: usize,
     is_behind: bool,
@@ -79,18 +114,40 @@ struct Stream {
 }
 
 impl EventStreams {
+    pub fn is_open(&self, id: RequestId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    /// Whether this request may have a stream. No new client can displace a stream's session of TLS or HTTP/2, so those take at
+    /// most half of the memory for sessions.
+    pub fn has_room_for(&self, server: &Server, id: RequestId) -> bool {
+        let connection = server.requests.origin(id).and_then(|origin| server.connections.get(origin.connection_id));
+        let newcomer = connection.filter(|it| !self.sessions.contains_key(&it.key.serial));
+        let fits = |bytes| self.session_bytes + bytes <= server.limits.session_bytes / 2;
+        self.is_open(id) || newcomer.is_none_or(|it| fits(it.charged_for_session))
+    }
+
     /// Sends an event, or a comment, to a request that the handler has not answered. The first begins its response.
     pub fn send(&mut self, now: Time, server: &mut Server, id: RequestId, mut event: Vec<u8>, is_last: bool) {
+        let mut head = Vec::new();
         if let Some(&origin) = server.requests.origin(id).filter(|_| !self.open.contains_key(&id)) {
             if !server.awaits(id, origin) {
                 server.requests.take_origin(id);
                 return;
             }
-            event = server.begin_events(origin, event);
-            self.open.insert(id, Stream { origin, unsent: Vec::new(), sent: 0, is_behind: false, is_ending: false });
+            self.begin(now, server, id, origin);
+            head = server.begin_events(origin);
         }
         let Some(stream) = self.open.get_mut(&id) else { return };
         assert!(!stream.is_behind, "an event waits for the one before");
+        if stream.is_stalled(now, server) {
+            return self.cut_off(server, id);
+        } else if stream.is_chunked {
+            let (size, end) = (format!("{:x}\r\n", event.len()), if is_last { "\r\n0\r\n\r\n" } else { "\r\n" });
+            event = [&head, size.as_bytes(), &event, end.as_bytes()].concat();
+        } else {
+            event.splice(..0, head);
+        }
         self.unsent_bytes += event.len();
         (stream.unsent, stream.is_ending) = (event, is_last);
         if !self.write(now, server, id) {
@@ -103,6 +160,20 @@ impl EventStreams {
         }
     }
 
+    fn begin(&mut self, now: Time, server: &Server, id: RequestId, origin: Origin) {
+        let connection = &server.connections[origin.connection_id];
+        let (serial, is_chunked) = (connection.key.serial, connection.takes_chunks());
+        let (streams, _) = self.sessions.entry(serial).or_insert_with(|| {
+            self.session_bytes += connection.charged_for_session;
+            (0, connection.charged_for_session)
+        });
+        *streams += 1;
+        let (acknowledged, unsent) = ((0, now), Vec::new());
+        let stream =
+            Stream { origin, serial, is_chunked, acknowledged, unsent, sent: 0, is_behind: false, is_ending: false };
+        self.open.insert(id, stream);
+    }
+
     /// Whether a request's last event has yet to leave.
     pub fn is_behind(&self, id: RequestId) -> bool {
         self.open.get(&id).is_some_and(|stream| stream.is_behind)
@@ -112,6 +183,12 @@ impl EventStreams {
     pub fn forget(&mut self, server: &mut Server, id: RequestId) {
         let Some(stream) = self.open.remove(&id) else { return };
         self.unsent_bytes -= stream.unsent.len();
+        let (streams, bytes) = self.sessions.get_mut(&stream.serial).expect("each stream is counted");
+        *streams -= 1;
+        if *streams == 0 {
+            self.session_bytes -= *bytes;
+            self.sessions.remove(&stream.serial);
+        }
         server.requests.take_origin(id);
     }
 
@@ -169,6 +246,19 @@ impl EventStreams {
     }
 }
 
+impl Stream {
+    /// Whether its client's machine has been owed bytes for too long, and has taken none. The system can hold megabytes for it.
+    fn is_stalled(&mut self, now: Time, server: &Server) -> bool {
+        let connection = server.connections.get(self.origin.connection_id).filter(|it| it.key.serial == self.serial);
+        let Some(socket) = connection.map(|it| it.socket.stream()) else { return false };
+        let acknowledged = tcp::state(socket).acknowledged;
+        if acknowledged != self.acknowledged.0 || tcp::unacknowledged(socket) == 0 {
+            self.acknowledged = (acknowledged, now);
+        }
+        now > self.acknowledged.1 + TRANSFER_LIMIT
+    }
+}
+
 impl Server {
     pub fn is_draining(&self) -> bool {
         self.going_away
@@ -184,20 +274,23 @@ impl Server {
         }
     }
 
-    /// Begins a response, and returns its first bytes. Over HTTP/1.1 it ends with its connection, and so needs no chunks.
-    fn begin_events(&mut self, Origin { connection_id, stream, page }: Origin, first: Vec<u8>) -> Vec<u8> {
+    /// Begins a response, and returns the bytes that must come before its first event.
+    ///
+    /// Over HTTP/1.1 it ends with its connection. It has chunks all the same, or some clients would wait to fill a buffer.
+    fn begin_events(&mut self, Origin { connection_id, stream, page }: Origin) -> Vec<u8> {
         let header = Some((UNBUFFERED.0, UNBUFFERED.1.into()));
         let head = Response { content_type: CONTENT_TYPE, header, page, ..Response::json(200, &[][..]) };
         if let Some((http2, stream)) = self.connections[connection_id].http2.as_mut().zip(stream) {
             http2.streams_mut().begin_parts(stream, &head);
-            return first;
+            return Vec::new();
         }
         let (date, mut digits) = (heads::with(|heads| heads.date.clone()), itoa::Buffer::new());
         let mut text = String::from("HTTP/1.1 200 OK\r\n");
         let fields = head.fields(&mut digits).skip(1).chain([("date", &*date), UNBUFFERED, ("connection", "close")]);
-        fields.for_each(|(name, value)| text.extend([name, ": ", value, "\r\n"]));
+        let framing = self.connections[connection_id].takes_chunks().then_some(("transfer-encoding", "chunked"));
+        fields.chain(framing).for_each(|(name, value)| text.extend([name, ": ", value, "\r\n"]));
         page.headers().for_each(|(name, value)| text.extend([name, ": ", value, "\r\n"]));
-        [text.as_bytes(), b"\r\n", &first].concat()
+        (text + "\r\n").into_bytes()
     }
 
     /// Returns how many of the bytes were taken, and whether all of the event has now left, or the stream has ended.

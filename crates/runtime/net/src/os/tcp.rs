@@ -15,6 +15,8 @@ pub struct State {
     /// The smoothed round trip, and the least of the last minutes. These two are exact.
     pub round_trip: Micros,
     pub least_round_trip: Micros,
+    /// How many bytes the other end has acknowledged in all.
+    pub acknowledged: u64,
 }
 
 #[cfg(target_os = "linux")]
@@ -27,6 +29,7 @@ pub fn state(stream: &TcpStream) -> State {
         silent_for: Micros::from(info.tcpi_last_data_recv) * becalm_node::MILLISECOND,
         round_trip: info.tcpi_rtt.into(),
         least_round_trip: info.tcpi_min_rtt.into(),
+        acknowledged: info.tcpi_bytes_acked,
     })
 }
 

@@ -19,12 +19,16 @@ pub async fn stream(events: &'static Events, http: HttpRequest<'_>) -> Result<Ch
     let (target, authorization) = (http.target.to_owned(), http.authorization.map(str::to_owned));
     let (mut feed, began) = (Feed::default(), Instant::now());
     let mut told = run(events, &mut feed, began, (&target, authorization.as_deref())).await;
+    while told == Told::Nothing {
+        sleep(LEAST_REST).await;
+        told = run(events, &mut feed, began, (&target, authorization.as_deref())).await;
+    }
     if let Told::Error(status, problem) = told {
         return Err(Answer::new(status, serde_json::from_slice(&problem).expect("a problem is JSON")));
     }
     let (mut sender, body) = Channel::new(1);
     tokio::spawn(async move {
-        let mut took = began.elapsed();
+        let mut took = Duration::ZERO;
         loop {
             // A client that has gone is noticed at the next event or comment.
             let goes_on = match told {

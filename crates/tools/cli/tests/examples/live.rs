@@ -45,6 +45,15 @@ pub struct Stream {
     deadline: Instant,
 }
 
+impl Stream {
+    /// Whether it was refused for now. A stream that has a length is only a `problem`.
+    fn is_put_off(&self) -> bool {
+        let has =
+            |name, value: &[u8]| self.response.headers().get(name).is_some_and(|it| it.as_bytes().starts_with(value));
+        self.response.status() == 503 || has("content-type", b"text/event-stream") && has("content-length", b"")
+    }
+}
+
 impl Watcher {
     pub fn new(address: SocketAddr, speaks_http2: bool) -> Watcher {
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
@@ -60,7 +69,7 @@ impl Watcher {
 
     pub fn open(&self, target: &str, token: &str) -> Stream {
         let mut attempts = std::iter::repeat_with(|| self.attempt(target, token)).take(100);
-        attempts.find(|it| !matches!(it.response.status().as_u16(), 503 | 504)).expect("some answer is definite")
+        attempts.find(|it| !it.is_put_off()).expect("some answer is definite")
     }
 
     /// The data of the next event, which is an `Err` if it is named `problem`. There is none at the end of the stream.
@@ -189,5 +198,8 @@ pub fn a_full_gateway_refuses_only_live_requests_until_some_leave(gateway: Socke
     };
     Client(gateway).ok(&format!("GET {target}"));
     drop(open);
-    crate::operations::wait_for(|| (watcher.attempt(&target, TOKEN).response.status() == 200).then_some(()));
+    crate::operations::wait_for(|| {
+        let stream = watcher.attempt(&target, TOKEN);
+        (stream.response.status() == 200 && !stream.is_put_off()).then_some(())
+    });
 }

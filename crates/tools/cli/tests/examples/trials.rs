@@ -64,6 +64,12 @@ fn play(client: &Client) {
     let other =
         json!({ "id": "evt_2", "type": "invoice.created", "data": { "object": { "lines": vec!["line"; 4000] } } });
     assert_eq!(client.send(&delivery(SECRET, now(), &other)), (200, json!({})), "its body comes in several reads");
+    let mut long = event("evt_long", "lea");
+    long["data"]["object"]["description"] = "x".repeat(3 << 20).into();
+    client.ok(&delivery(SECRET, now(), &long));
+    assert_eq!(ids_from(client, "lea", ""), ["evt_long"]);
+    let padded = format!(r#"POST /accounts/lea/log {{"id": "n", "what": "a"{}}}"#, " ".repeat(64 << 10));
+    assert_eq!(client.send(&format!("Header Stripe-Signature: t=1,v1=0\n{padded}")).0, 413, "it is no webhook");
     assert_eq!(client.send(&delivery(SECRET, now(), &json!({ "id": 7 }))).0, 400);
     // A proxy that checks signatures itself passes them on beside its own token.
     client.ok("Header Stripe-Signature: t=1,v1=0\nGET /accounts/ada/log");
@@ -182,7 +188,8 @@ fn a_cluster_keeps_a_webhook_a_cursor_and_live_reads_through_new_secrets_an_edit
     let cluster = up("new");
     let client = Client(cluster.address);
     let watcher = Watcher::new(cluster.address, true);
-    assert_eq!(watcher.attempt("/accounts/eve/log", TOKEN).response.status(), 503, "a held shard may lack an erasure");
+    let problem = watcher.next(&mut watcher.attempt("/accounts/eve/log", TOKEN)).unwrap().unwrap_err();
+    assert_eq!(problem["status"], 503, "a held shard may lack an erasure");
     desk.says("reconcile calls new");
     let listed = desk.ok("reconcile list new");
     let waits = desk.ok("reconcile waits new paid");

@@ -55,6 +55,7 @@ fn in_a_surge_a_client_may_keep_open_what_is_parked_and_what_can_be_answered_in_
             surge.run(10, 30, 10);
             assert!(surge.backlog() < 50 * 10, "{} are waiting", surge.backlog());
             assert_eq!(surge.rig.server.most_requests(), Some(parked + 25 * 10));
+            assert_eq!(surge.rig.server.most_requests_beside(parked), Some(25 * 10));
         }
         assert_eq!((surge.answered - before, surge.client.resets.len()), (1300 * 10, 0));
         assert_eq!(surge.rig.server.connections[0].http2.as_ref().unwrap().rank(surge.rig.now), 0);
