@@ -18,6 +18,9 @@ use becalm_net::os;
 /// connections only when no client has sent a request for this long, since a close could cross one. Each request uses up
 /// a connection, so a client with a pool of them soon has none.
 const NOTICE: Micros = 500 * MILLISECOND;
+/// A gateway tells probes that it is not ready for this long before it refuses connections. Until a balancer knows, it may
+/// spend all of a request's retries on the gateways of one machine, since those that refuse have the fewest requests.
+const UNREADY_FOR: Micros = 500 * MILLISECOND;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// From now on SIGTERM posts [`Report::Drain`] again and again, and ends the process after [`DRAIN_LIMIT`] even if the
@@ -58,8 +61,9 @@ impl Drain {
         });
         // Requests that begin any later might not finish within the limit.
         let last_call = began + DRAIN_LIMIT.as_micros() as Micros / 3;
-        let closes_idle = now >= last_call.min(self.used_at.max(began) + NOTICE);
-        let has_no_clients = server.is_none_or(|server| server.drain(closes_idle));
+        let refuses_from = began + if server.is_some() { UNREADY_FOR } else { 0 };
+        let closes_idle = now >= last_call.min(self.used_at.max(refuses_from) + NOTICE);
+        let has_no_clients = now >= refuses_from && server.is_none_or(|server| server.drain(closes_idle));
         closes_idle && has_no_clients && self.calls == 0 && node.is_drained()
     }
 }

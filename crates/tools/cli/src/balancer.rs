@@ -57,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         let new = map.haproxy(&old).with_context(|| format!("cannot bring {shown} up to date"))?;
         write_privately(&args.to.with_file_name(map.haproxy_map_name()), &map.haproxy_map())?;
         write_privately(&args.to, &new)?;
+        RoutingMap::haproxy_warnings(&new).iter().for_each(|warning| eprintln!("warning: in {shown}, {warning}"));
         map.check_tls(&new).with_context(|| format!("{shown} is written, but must be edited"))?;
         let Some(reload) = &args.reload else { return Ok(format!("Wrote {shown}")) };
         let status = Command::new("sh").args(["-c", reload]).stdin(Stdio::null()).status().context("cannot run sh")?;
@@ -72,7 +73,7 @@ fn binding(args: &Args, address: SocketAddr) -> Result<String> {
         let path = std::path::absolute(file)?.display().to_string();
         ensure!(file.is_file(), "there is no file {path}");
         ensure!(!path.contains(['\'', '\n']), "HAProxy cannot be given the path {path:?}");
-        return Ok(format!("{address} ssl crt '{path}'"));
+        return Ok(format!("{address} ssl crt '{path}' {}", haproxy::ONLY_HTTP1));
     }
     let cluster = args.source.cluster.load()?;
     // Gateways serve in the clear just so that a balancer can end TLS, so that consent is not the balancer's.

@@ -2,6 +2,8 @@
 
 #![cfg(target_os = "linux")]
 
+#[path = "balancer/clients.rs"]
+mod clients;
 #[path = "faults/haproxy.rs"]
 mod haproxy;
 

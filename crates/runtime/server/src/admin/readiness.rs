@@ -19,7 +19,8 @@ pub fn answer(now: Time, node: Option<&Node>, gateway: Option<&Gateway>, version
     response
 }
 
+/// HAProxy gives live reads backends of their own, so its limit leaves them out.
 pub fn line(node: Option<&Node>, gateway: Option<&Gateway>) -> Response<'static> {
-    let most_requests = gateway.and_then(|gateway| gateway.server.most_requests());
+    let most_requests = gateway.and_then(|gateway| gateway.server.most_requests_beside(gateway.live.count()));
     Response::bare(format!("{}% maxconn:{}\n", node.map_or(100, Node::weight), most_requests.unwrap_or(0)))
 }

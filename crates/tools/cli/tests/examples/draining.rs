@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use crate::fleet::Fleet;
 use crate::operations::{send, wait_for};
@@ -29,4 +30,19 @@ fn a_stopped_machine_refuses_new_clients_finishes_a_begun_request_and_closes_idl
         let log = std::fs::read_to_string(fleet.path(&format!("m1/logs/{node}.log"))).unwrap();
         assert!(log.trim_end().ends_with("drained"), "{log}");
     }
+}
+
+/// Without that time, a balancer could spend all of a request's retries on gateways that refuse.
+#[test]
+fn a_stopped_machine_is_unready_for_a_while_before_it_refuses_new_clients() {
+    let fleet = Fleet::running();
+    send(&fleet, r#"PUT /desks/front/tickets {"count": 3}"#);
+    let gateway = std::fs::read_to_string(fleet.path("m1/pids/gateway-1")).unwrap();
+    let began = Instant::now();
+    assert!(crate::cluster::signal("TERM", gateway.trim()));
+    while TcpStream::connect(fleet.client(1).0).is_ok() {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never refuses");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(began.elapsed() >= Duration::from_millis(400));
 }

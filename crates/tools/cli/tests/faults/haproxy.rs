@@ -22,7 +22,7 @@ impl Haproxy {
     /// `address` is where the configuration in `dir` listens. Its probes are made patient, since a busy machine can stall any process.
     pub fn start(dir: &Path, address: SocketAddr) -> Haproxy {
         let written = std::fs::read_to_string(dir.join("haproxy.cfg")).unwrap();
-        let patient = written.replace("timeout check 100ms", "timeout check 2s");
+        let patient = written.replace("timeout check 1s", "timeout check 2s");
         std::fs::write(dir.join("haproxy.cfg"), patient.replace("inter 100ms fastinter 10ms", "inter 500ms")).unwrap();
         let mut command = Command::new("haproxy");
         command.args(["-W", "-db", "-f"]).arg(dir.join("haproxy.cfg"));

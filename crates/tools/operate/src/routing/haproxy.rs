@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Gateway, KeyPart, Route, RoutingMap, resending};
+use super::{Gateway, KeyPart, Route, RoutingMap, live, resending};
 
 pub const BEGIN: &str = "# BEGIN becalm balancer";
 const END: &str = "# END becalm balancer";
@@ -17,6 +17,11 @@ const HOT_RATE: usize = 500;
 /// HAProxy answers 400 to a client that closes its sending side, although a gateway may be running the request, and a 400 promises
 /// that nothing was stored. With this line in a backend it closes the connection instead. A malformed head reaches no backend.
 const NO_400: &str = "    errorfile 400 /dev/null";
+/// Where HAProxy would close a connection of HTTP/1.1, it resets a stream of HTTP/2 with `REFUSED_STREAM`. That promises that
+/// nothing was done, although a gateway may have run the request. So clients get no HTTP/2: this line refuses it to those that
+/// just begin with it, and [`ONLY_HTTP1`] offers it to none under TLS.
+const NO_HTTP2: &str = "option disable-h2-upgrade";
+pub const ONLY_HTTP1: &str = "alpn http/1.1";
 /// A gateway that has been given a certificate refuses clear text unread. That is no fault of the client's.
 const WANTS_TLS: &str =
     "    http-response return status 503 default-errorfiles if { status 400 } { res.hdr(upgrade) -m found }";
@@ -60,6 +65,30 @@ impl RoutingMap {
         Ok(())
     }
 
+    /// Says what an operator must change in the lines that are theirs, as in a file that an earlier release wrote.
+    pub fn haproxy_warnings(configuration: &str) -> Vec<String> {
+        let lines = configuration.lines().map(|line| line.split('#').next().unwrap_or_default());
+        let lines = Vec::from_iter(lines.map(|line| Vec::from_iter(line.split_whitespace())));
+        let offers_http2 = |words: &&Vec<&str>| {
+            let names_it = words.iter().any(|word| word.split(',').any(|it| it == "h2"));
+            let is_unasked = words.contains(&"ssl") && !words.contains(&"alpn") && !words.contains(&"no-alpn");
+            words.first() == Some(&"bind") && (names_it || is_unasked)
+        };
+        let mut warnings = Vec::from_iter(lines.iter().filter(offers_http2).map(|words| {
+            format!(
+                "`{}` may offer HTTP/2, over which HAProxy can say that nothing was done of a request that ran. \
+                 Take `h2` out, and with `ssl` write `{ONLY_HTTP1}`",
+                words.join(" ")
+            )
+        }));
+        if !lines.iter().any(|words| words.first() == Some(&"hard-stop-after")) {
+            warnings.push(
+                "live reads will keep the old HAProxy after a reload. Add `hard-stop-after 60s` to `global`".into(),
+            );
+        }
+        warnings
+    }
+
     /// The name of the second file, which belongs beside the configuration.
     pub fn haproxy_map_name(&self) -> String {
         format!("becalm-{}.map", self.cluster.replace(|it: char| !it.is_ascii_alphanumeric(), "-"))
@@ -85,7 +114,8 @@ impl RoutingMap {
     }
 
     fn rules(&self) -> Vec<String> {
-        let (mut rules, mut keys) = (super::origins::rules(&self.allow_origins), Vec::new());
+        let (mut rules, mut keys) = (vec![NO_HTTP2.to_owned()], Vec::new());
+        rules.extend(super::origins::rules(&self.allow_origins));
         let is_divided =
             |&tier: &u16| self.tiers[usize::from(tier)].iter().any(|it| it.gateways.len() < self.gateways.len());
         for route in &self.routes {
@@ -108,11 +138,20 @@ impl RoutingMap {
         }
         rules.push(NEWEST_FIRST.into());
         rules.extend(resending::rules(self.routes.iter().filter(|route| route.only_reads).map(condition)));
-        rules.push(format!("use_backend anywhere if {{ sc2_http_req_rate(anywhere) gt {HOT_RATE} }}"));
+        let is_hot = format!("{{ sc2_http_req_rate(anywhere) gt {HOT_RATE} }}");
         // After a reload, the old process finishes its clients' requests with a map that may be stale.
-        rules.push("use_backend %[var(req.cell)] if { var(req.cell),nbsrv -m int gt 0 } !{ stopping }".into());
+        let has_a_cell = format!("!{is_hot} {{ var(req.cell),nbsrv -m int gt 0 }} !{{ stopping }}");
+        if self.has_live_routes() {
+            rules.extend(live::marks(self.routes.iter().filter(|route| route.is_live).map(condition)));
+            rules.extend(live::choices(&has_a_cell));
+        }
+        rules.push(format!("use_backend %[var(req.cell)] if {has_a_cell}"));
         rules.push("default_backend anywhere".into());
         rules.iter().map(|rule| format!("    {rule}")).collect()
+    }
+
+    fn has_live_routes(&self) -> bool {
+        self.routes.iter().any(|route| route.is_live)
     }
 
     fn backends(&self) -> Result<Vec<String>> {
@@ -130,21 +169,38 @@ impl RoutingMap {
             }
             lines.push(format!("{} check{}", server(gateway), at_admin_port(gateway, "")));
         }
+        lines.extend(self.twin("anywhere", self.gateways.iter()));
         for (number, set) in self.gateway_sets().into_iter().enumerate() {
             lines.push(format!("\nbackend cell-{number}\n    retries {}", set.len().max(3)));
             lines.extend([NO_400, WANTS_TLS, resending::WHEN].map(String::from));
             let gateways = set.iter().map(|&index| &self.gateways[index]);
-            lines.extend(gateways.map(|it| format!("{} track anywhere/{}", server(it), it.name)));
+            lines.extend(gateways.clone().map(|it| format!("{} track anywhere/{}", server(it), it.name)));
+            lines.extend(self.twin(&format!("cell-{number}"), gateways));
         }
         Ok(lines)
     }
+
+    /// The backend that takes the [`live`] reads of this one. A weight and a limit are for the moment, so a stream needs neither.
+    fn twin<'a>(&self, name: &str, gateways: impl ExactSizeIterator<Item = &'a Gateway>) -> Vec<String> {
+        if !self.has_live_routes() {
+            return Vec::new();
+        }
+        let mut lines = live::backend(name, gateways.len().max(3));
+        lines.extend([NO_400, WANTS_TLS, resending::WHEN].map(String::from));
+        lines.extend(gateways.map(|it| format!("{} track anywhere/{}", plain_server(it), it.name)));
+        lines
+    }
+}
+
+fn server(gateway: &Gateway) -> String {
+    format!("{} {AGENT_CHECK}{}", plain_server(gateway), at_admin_port(gateway, "agent-"))
 }
 
 /// Left to itself, HAProxy would take whichever address of a name the system gives first, and the node may be on another.
-fn server(gateway @ Gateway { name, address, last_resolved, .. }: &Gateway) -> String {
+fn plain_server(Gateway { name, address, last_resolved, .. }: &Gateway) -> String {
     let of_name = last_resolved.filter(|_| address.parse::<std::net::SocketAddr>().is_err());
     let of_name = of_name.map(|ip| format!(" init-addr {ip}")).unwrap_or_default();
-    format!("    server {name} {address}{of_name} {AGENT_CHECK}{}", at_admin_port(gateway, "agent-"))
+    format!("    server {name} {address}{of_name}")
 }
 
 /// The options that send a check to a gateway's admin port. Their names begin with `prefix`.

@@ -3,6 +3,7 @@
 //! `docs/operations/balancer.md` documents its JSON, so fields may be added, and none may change.
 
 pub mod haproxy;
+mod live;
 mod origins;
 mod resending;
 
@@ -60,6 +61,8 @@ pub struct Route {
     pub key: Vec<KeyPart>,
     /// Whether no step of the request can store anything, whatever its method is.
     pub only_reads: bool,
+    #[serde(skip)]
+    pub is_live: bool,
 }
 
 /// Some of the bytes that are hashed. A number is an index into the route's path.
@@ -137,6 +140,7 @@ impl Route {
             tier: key.as_ref().map(|key| layout.tier_with(key.role as becalm_node::RoleId)),
             key: parts.collect(),
             only_reads: only_reads(&request.flow),
+            is_live: request.is_live,
         }
     }
 }
