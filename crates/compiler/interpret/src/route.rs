@@ -90,7 +90,7 @@ impl<'p> Context<'p> {
         let claims = request.token.map(|token| self.claims(request, &verify(Signed::Token(token))?)).transpose();
         let claims = claims.map_err(|detail| Answer::problem(401, "unauthorized", &detail))?.unwrap_or_default();
         let (longest, detail) = match request.signature {
-            Some(_) => (MAX_SIGNED_BODY_BYTES, "The body is over 8 MiB, or is over 64 KiB and has no signature."),
+            Some(_) => (MAX_SIGNED_BODY_BYTES, "The body is over 8 MiB."),
             None => (MAX_BODY_BYTES, "The body is over 64 KiB."),
         };
         if http.body.len() > longest {

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use becalm_node::{Cx, Ends, Flow, MAX_BODY, Reply, Request, Routed, SECOND, Settings, Time};
+use becalm_node::{Cx, Ends, Flow, Reply, Request, Routed, SECOND, Settings, Time};
 use constant_time_eq::constant_time_eq;
 use percent_encoding::percent_decode_str;
 
@@ -167,8 +167,10 @@ impl Route {
             return Err(problem(401, "unauthorized", detail.as_bytes()));
         }
         let longest = Request::longest_body(self.signature.is_some());
-        let Some(body) = request.body.filter(|body| body.len() <= longest) else {
-            let longest = if request.signature.is_some() { longest } else { MAX_BODY };
+        // The long body of a delivery that has no signature was dropped, but its length is not what is wrong with it.
+        let lacks_signature = self.signature.is_some() && request.signature.is_none();
+        let Some(body) = request.body.filter(|body| body.len() <= longest).or(lacks_signature.then_some(&[][..]))
+        else {
             return Err(problem(413, "too_large", format!("The body must be at most {longest} bytes.").as_bytes()));
         };
         if let Some(scheme) = self.signature {

@@ -128,7 +128,9 @@ impl LiveRequests {
 
     /// Forgets a request, live or not, whose client has gone.
     pub fn hang_up(&mut self, server: &mut Server, id: RequestId) {
-        self.streams.forget(server, id);
+        if self.has(id) || self.streams.is_open(id) {
+            self.streams.forget(server, id);
+        }
         if self.has(id) {
             self.remove(id);
             self.answered.push(id);

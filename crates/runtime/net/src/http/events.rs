@@ -179,8 +179,9 @@ impl EventStreams {
         self.open.get(&id).is_some_and(|stream| stream.is_behind)
     }
 
-    /// Forgets a request whose client has gone.
+    /// Forgets a live request whose client has gone, even if it has had no event.
     pub fn forget(&mut self, server: &mut Server, id: RequestId) {
+        server.requests.take_origin(id);
         let Some(stream) = self.open.remove(&id) else { return };
         self.unsent_bytes -= stream.unsent.len();
         let (streams, bytes) = self.sessions.get_mut(&stream.serial).expect("each stream is counted");
@@ -189,7 +190,6 @@ impl EventStreams {
             self.session_bytes -= *bytes;
             self.sessions.remove(&stream.serial);
         }
-        server.requests.take_origin(id);
     }
 
     /// Goes on with the streams that are behind. One that is cut off joins the server's abandoned requests.

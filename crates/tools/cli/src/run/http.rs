@@ -120,7 +120,7 @@ fn is_unambiguous(head: &Parts) -> bool {
         && !is_repeated("authorization")
 }
 
-/// Gives more than any route takes as soon as the body is known to be over the `longest`. The rest is then read and dropped, so
+/// Gives more than the `longest` that is allowed as soon as the body is known to be longer. The rest is then read and dropped, so
 /// that a client which listens only afterwards is there for the refusal.
 async fn read_body(mut body: Incoming, longest: usize) -> hyper::Result<Vec<u8>> {
     let mut kept = Vec::new();
@@ -129,5 +129,5 @@ async fn read_body(mut body: Incoming, longest: usize) -> hyper::Result<Vec<u8>>
         kept.extend(frame?.into_data().unwrap_or_default());
     }
     tokio::spawn(timeout(DRAIN_LIMIT, async move { while let Some(Ok(_)) = body.frame().await {} }));
-    Ok(vec![0; becalm_node::MAX_SIGNED_BODY + 1])
+    Ok(vec![0; longest + 1])
 }

@@ -67,6 +67,7 @@ fn play(client: &Client) {
     let mut long = event("evt_long", "lea");
     long["data"]["object"]["description"] = "x".repeat(3 << 20).into();
     client.ok(&delivery(SECRET, now(), &long));
+    assert_eq!(client.send(&format!("POST /stripe {}", " ".repeat(65 << 10))).0, 401);
     assert_eq!(ids_from(client, "lea", ""), ["evt_long"]);
     let padded = format!(r#"POST /accounts/lea/log {{"id": "n", "what": "a"{}}}"#, " ".repeat(64 << 10));
     assert_eq!(client.send(&format!("Header Stripe-Signature: t=1,v1=0\n{padded}")).0, 413, "it is no webhook");

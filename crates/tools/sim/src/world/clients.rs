@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use becalm_ir::{State, StateKind};
-use becalm_node::{Input, MAX_BODY, MILLISECOND, Micros, NodeId, Op, Reply, RequestId, Run, SECOND, Trace};
+use becalm_node::{Input, MILLISECOND, Micros, NodeId, Op, Reply, RequestId, Run, SECOND, Trace};
 
 use super::machine::Local;
 use super::{Event, Purpose, World};
@@ -103,13 +103,14 @@ impl<'s> World<'s> {
         let Request { number, http, .. } = request;
         let release = self.machines[gateway as usize].release;
         self.record(Entry::Asked { attempt, number: *number, gateway, release, http });
+        let longest = becalm_node::Request::longest_body(http.signature.is_some());
         let request = becalm_node::Request {
             method: http.method,
             target: &http.target,
             authorization: http.authorization.as_deref().map(str::as_bytes),
             accepts_events: false,
             signature: http.signature.as_deref().map(str::as_bytes),
-            body: Some(http.body.as_bytes()).filter(|body| body.len() <= MAX_BODY),
+            body: Some(http.body.as_bytes()).filter(|body| body.len() <= longest),
         };
         self.handle(gateway, Input::Request { id: attempt, request, waited });
     }

@@ -191,3 +191,14 @@ fn streams_keep_at_most_half_of_the_memory_for_sessions() {
         assert_eq!(streams.has_room_for(&rig.server, rig.later[4]), has_room);
     }
 }
+
+#[test]
+fn a_request_whose_client_leaves_before_its_first_event_is_forgotten() {
+    let (mut rig, mut streams) = (rig(), EventStreams::default());
+    let client = rig.client("GET /later HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| !rig.later.is_empty());
+    drop(client);
+    rig.run_until(|rig| !rig.server.abandoned.is_empty());
+    streams.forget(&mut rig.server, rig.later[0]);
+    assert_eq!(rig.server.requests.unanswered(), 0);
+}
