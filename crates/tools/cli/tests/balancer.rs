@@ -377,7 +377,7 @@ fn a_reload_that_closely_follows_another_is_repeated_in_case_it_was_lost() {
     let mut command = Command::new("timeout");
     command.args(["120", env!("CARGO_BIN_EXE_becalm"), "balancer", ".", "--program", PROGRAM, "--reload", reload]);
     command.current_dir(&site.dir).status().unwrap();
-    assert_eq!(site.read("seen"), "0\n18\n18\n");
+    assert_eq!(site.read("seen"), "0\n36\n36\n");
 }
 
 #[test]

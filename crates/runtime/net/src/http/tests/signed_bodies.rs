@@ -32,7 +32,7 @@ fn over_http2_too_and_bodies_that_never_end_stay_within_the_memory() {
     let mut rig = Rig { now: Time(100 * SECOND), ..Rig::new(100, 1 << 20) };
     let (mut client, piece) = (connected(&mut rig), "x".repeat(30_000));
     let streams = [(); 5].map(|()| {
-        let stream = client.open("POST", "/p", &[(SIGNATURE, "a")], 0);
+        let stream = client.open("POST", "/p", &[(SIGNATURE, "a")], END_HEADERS);
         for _ in 0..10 {
             client.data(stream, &piece);
             client.assert_served(&mut rig);
