@@ -10,4 +10,4 @@ A gateway with no room for another stream still answers 503, as P523 promises. T
 
 **Test.** `a_failure_that_may_pass_is_told_only_if_it_lasts_…`, and `a_live_read_that_finds_no_gateway_…` in `balancer`.
 
-**Cost.** A client hears of an outage 8 s later, and must look at the first event where it used to look at the status. Watchers of one key still share no read.
+**Cost.** A client hears of an outage 8 s later, and must look at the first event where it used to look at the status. Watchers of one key [still share no read](2713-watchers-of-a-large-key-hear-late.md).

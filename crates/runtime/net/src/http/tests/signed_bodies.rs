@@ -38,7 +38,7 @@ fn over_http2_too_and_bodies_that_never_end_stay_within_the_memory() {
             client.assert_served(&mut rig);
             assert!(rig.server.buffered_bytes() <= 1 << 20);
         }
-        rig.now += SECOND;
+        rig.now += 100 * MILLISECOND;
         stream
     });
     assert!(client.resets.contains_key(&streams[0]));
