@@ -39,6 +39,9 @@ pub struct Sending {
     pub receipts: u8,
     /// Whether a send has timed out while its receiver answered nothing.
     pub has_met_silence: bool,
+    /// The same for a send to a coordinator. That says nothing of how long the replicas take, and so counts only if the
+    /// coordinator is still the first to answer.
+    pub has_met_a_silent_coordinator: bool,
 }
 
 /// The `vain_tries` of a sub-request that has been told to wait.
@@ -55,6 +58,7 @@ impl Sending {
         vain_tries: 0,
         receipts: 0,
         has_met_silence: false,
+        has_met_a_silent_coordinator: false,
     };
 
     /// That of a row which has just been sent for the first time.
@@ -280,7 +284,12 @@ impl Caller {
         if let Some(sent_at) = sent_at.filter(|&sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
             let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
             let is_silent = !window.is_answering(env.now);
-            sub_request.sending.has_met_silence |= is_silent;
+            match &sub_request.exchange {
+                Exchange::Quorum(quorum) if quorum.coordinator().is_some() => {
+                    sub_request.sending.has_met_a_silent_coordinator = is_silent
+                }
+                _ => sub_request.sending.has_met_silence |= is_silent,
+            }
             // The window of a silent majority stays small, and so limits its copies. That of a leader is restored by each of
             // its packets, which go on while it is swamped or cannot commit.
             let is_free = is_silent && (may_go_round || !matches!(sub_request.exchange, Exchange::Leader(_)));

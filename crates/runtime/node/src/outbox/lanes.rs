@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Packet;
-use super::pace::{PIECE, PIECE_IN_SHARD, Pace};
+use super::pace::{MAX_WINDOW, PIECE, PIECE_IN_SHARD, Pace};
 use crate::bytes::put;
 use crate::flow_control::{Charge, LONGEST_WAIT};
 use crate::sim_hooks::covered;
@@ -162,7 +162,8 @@ impl Lanes {
             });
             let (length, piece) = (parcel.bytes.len(), if self.shard.contains(&to) { PIECE_IN_SHARD } else { PIECE });
             // Until the receiver has said that it has room, it takes only the least window.
-            let window = if traffic.acknowledged == 0 { 2 * piece } else { traffic.pace.window(now, piece) };
+            let window =
+                if traffic.acknowledged == 0 { 2 * piece } else { traffic.pace.window(now, piece).min(MAX_WINDOW) };
             while traffic.sent < length && traffic.sent + piece <= traffic.acknowledged + window {
                 let bytes = &parcel.bytes[traffic.sent..length.min(traffic.sent + piece)];
                 // The packet's header must fit too.

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use batches::Batches;
 use lanes::{Lanes, Parcel};
 pub use lanes::{Place, RESEND};
-pub use pace::{FIRST_WINDOW, MAX_WINDOW};
+pub use pace::{FIRST_WINDOW, MAX_WINDOW, Pace};
 
 use crate::bytes::{encode, put};
 use crate::fatal::FatalOnPanic;
@@ -21,6 +21,8 @@ use crate::{BULK_BYTES, Layout, NodeId, Position, Time, Tuning};
 
 /// A packet takes no more messages once it is this long.
 const FULL_PACKET: usize = 1 << 20;
+/// It takes no more entries once it is this long. A follower hears nothing of its leader until a packet has arrived whole.
+const FULL_PACKET_OF_ENTRIES: usize = 64 << 10;
 /// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A disk
 /// can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
@@ -168,7 +170,10 @@ impl Outbox {
         let parcel = match self.lanes.reach_of(to, place.sequence) {
             Some(reach) if place.reaches <= reach => return,
             Some(_) => Some(Parcel::new(to, message, encode(message), None)),
-            None => self.ready.put_or_wrap(&self.room, to, message),
+            None => {
+                self.ready.end_packet_beyond(to, FULL_PACKET_OF_ENTRIES);
+                self.ready.put_or_wrap(&self.room, to, message)
+            }
         };
         self.messages_sent += 1;
         match parcel {
@@ -333,6 +338,12 @@ impl Packets {
     fn unfilled_packet(&self, to: NodeId) -> Option<usize> {
         let at = self.latest[to as usize];
         self.list.get(at).is_some_and(|(node, packet)| *node == to && packet.len() < FULL_PACKET).then_some(at)
+    }
+
+    fn end_packet_beyond(&mut self, to: NodeId, length: usize) {
+        if self.unfilled_packet(to).is_some_and(|at| self.list[at].1.len() > length) {
+            self.latest[to as usize] = usize::MAX;
+        }
     }
 
     fn begin(&mut self, to: NodeId, packet: Vec<u8>) -> usize {

@@ -1,4 +1,4 @@
-//! How much of a long message may be on its link at once.
+//! How much of a long message, or of a leader's backlog of entries, may be on its link at once.
 //!
 //! That is two pieces, and as much more as has arrived in the last tenth or fifth of a second. So the window doubles with
 //! each round trip until the link is full, and a short message never waits behind it for much longer than that time.
@@ -29,7 +29,7 @@ impl Pace {
 
     pub fn window(&mut self, now: Time, piece: usize) -> usize {
         self.move_to(now);
-        (2 * piece + self.arrived[0] + self.arrived[1]).min(MAX_WINDOW)
+        2 * piece + self.arrived[0] + self.arrived[1]
     }
 
     fn move_to(&mut self, now: Time) {

@@ -58,7 +58,7 @@ fn over_slow_links(cluster: &mut Cluster, rate: u64, span: Micros, meanwhile: im
     over_links_in_steps(cluster, rate, span, Cluster::wait, meanwhile)
 }
 
-fn over_links_in_steps(
+pub fn over_links_in_steps(
     cluster: &mut Cluster,
     rate: u64,
     span: Micros,
