@@ -10,13 +10,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_node::Bytes;
+use becalm_node::{Bytes, FETCHES_AT_ONCE};
 
 use super::DiskState;
 use crate::mailbox::Report;
 use becalm_net::os;
 
-const THREADS: usize = 16;
 /// Once a key has waited this long the disk is overloaded, and the newest goes first, since its client is still there.
 const STANDING_QUEUE: Duration = Duration::from_millis(200);
 /// The node reads a longer value again for itself, if it has room for that.
@@ -82,7 +81,7 @@ impl Fetcher {
     }
 
     fn add(&mut self, jobs: impl Iterator<Item = Job>) -> io::Result<()> {
-        while self.threads < THREADS {
+        while self.threads < FETCHES_AT_ONCE {
             let (disk, queue) = (self.disk.clone(), self.queue.clone());
             os::spawn("fetch", move || std::iter::from_fn(|| queue.next()).for_each(|job| disk.fetch(job)))?;
             self.threads += 1;

@@ -23,6 +23,9 @@ pub struct Status {
     pub disk_low: bool,
     /// Whether the disk has lately been slow, so that the node leaves the lead to its peers.
     pub disk_slow: bool,
+    /// Whether a read of the node's store has hung for over a second. The disk then counts as slow too.
+    #[serde(default)]
+    pub disk_reads_hang: bool,
     /// Whether the node refuses new writes, for want of space or because its disk has long been behind.
     pub refuses_writes: bool,
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::key::{Hashes, Key, Space, bound};
 use crate::env::HashMap;
 use crate::sim_hooks::covered;
-use crate::{Bytes, Effect, NodeId};
+use crate::{Bytes, Effect, FETCHES_AT_ONCE, MILLISECOND, Micros, NodeId, Time};
 
 /// While the fetches and their messages take this many bytes, no more are added.
 const MAX_BYTES: usize = 4 << 20;
@@ -17,6 +17,10 @@ const OVERHEAD: usize = 96;
 /// A message that has come back this often gets its keys for itself. One key may lead to another, or have been evicted
 /// meanwhile, but by then the system has their pages.
 const MOST_ROUNDS: u8 = 3;
+/// Fetches are aged in ticks of this length, so a pause of the whole node counts as only one.
+const TICK: Micros = 100 * MILLISECOND;
+/// A fetch of this age hangs.
+const TICKS_OF_A_HANG: u8 = 12;
 /// The name under which a range is fetched is this byte, with which no key begins, and the range's two bounds.
 const RANGE: u8 = 0xfe;
 
@@ -33,10 +37,17 @@ pub struct Fetches {
     bytes: usize,
     /// How often the packet that is being handled has come back.
     pub round: u8,
+    /// The number of the last tick, and the age of the oldest fetch then.
+    tick: u64,
+    oldest: u8,
+    /// Whether a fetch has ended since then, while others may have been waiting for their turn at the host.
+    has_queue_moved: bool,
 }
 
 #[derive(Default)]
 pub struct Fetch {
+    /// The ticks for which it has waited, since it began or the host's queue last moved.
+    age: u8,
     /// Whether the key has entered the cache meanwhile. It may then have changed, and even have left again.
     pub is_outdated: bool,
     waiters: SmallVec<[u64; 2]>,
@@ -109,6 +120,7 @@ impl Fetches {
 
     /// Takes a fetch whose value has come. It must be given to [`Fetches::finish`].
     pub fn take(&mut self, key: &[u8]) -> Option<Fetch> {
+        self.has_queue_moved |= self.under_way.len() > FETCHES_AT_ONCE;
         self.under_way.remove(key).inspect(|_| self.bytes -= 2 * key.len() + OVERHEAD)
     }
 
@@ -127,6 +139,23 @@ impl Fetches {
             }
         }
         ready
+    }
+
+    /// Ages the fetches. A wait in a queue that moves does not count, since a healthy disk can be asked for too much.
+    pub fn time(&mut self, now: Time) {
+        if std::mem::replace(&mut self.tick, now.0 / TICK) == self.tick {
+            return;
+        }
+        let has_queue_moved = std::mem::take(&mut self.has_queue_moved);
+        let ages = self.under_way.values_mut().map(|fetch| {
+            fetch.age = if has_queue_moved { 0 } else { fetch.age.saturating_add(1) };
+            fetch.age
+        });
+        self.oldest = ages.max().unwrap_or(0);
+    }
+
+    pub fn hang(&self) -> bool {
+        self.oldest >= TICKS_OF_A_HANG
     }
 
     pub fn bytes(&self) -> usize {

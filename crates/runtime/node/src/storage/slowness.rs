@@ -47,8 +47,22 @@ impl Slowness {
     pub fn observe_backlog(&mut self, now: Time, is_behind: bool) {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now).max(self.woke_at));
         if self.behind_since.is_some_and(|since| now.since(since) >= LASTING_BACKLOG) {
-            (self.is_slow, self.debt, self.reckoned_until) = (true, RECOVERY, now);
+            self.mark_slow(now);
         }
+    }
+
+    pub fn mark_slow(&mut self, now: Time) {
+        (self.is_slow, self.debt, self.reckoned_until) = (true, RECOVERY, now);
+    }
+
+    /// Whether the disk is slow, or well on its way to that.
+    pub fn is_late(&self) -> bool {
+        self.is_slow || self.debt >= SLOW_AFTER / 4
+    }
+
+    /// Whether the disk still counts as slow, though its syncs have been prompt for a while.
+    pub fn is_recovering(&self) -> bool {
+        self.is_slow && self.debt < RECOVERY - SLOW_AFTER
     }
 }
 

@@ -1,7 +1,7 @@
 //! Hands each message that a node with a disk receives to its lattices, or to one of its groups.
 
-use super::StorageNode;
 use super::member::Gate;
+use super::{StorageNode, low_space};
 use crate::caller::{Caller, Responder};
 use crate::clocks::Reading;
 use crate::env::Env;
@@ -39,6 +39,9 @@ impl StorageNode {
                 return false;
             }
             self.lifecycle.cadences[replica_index].hear(env.now);
+            if header.disk_is_late {
+                self.lifecycle.note_late_disk(replica_index);
+            }
             // A node sends packets to itself too.
             if replica_index != self.lifecycle.replica_index || planted(Bug::CallStartNotedLate) {
                 // Its facts must not age while no majority that it is part of can acknowledge or show them.
@@ -175,6 +178,9 @@ impl StorageNode {
         key: (TableId, &Key),
         request: ToReplica,
     ) {
+        if self.disk.is_low && low_space::adds_facts(&request) {
+            return self.put_off_for_space(env, to);
+        }
         self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), to, key, request);
         self.replica.reservations.promote(env, caller);
     }
@@ -207,6 +213,9 @@ impl StorageNode {
         if !self.leads(group) {
             env.outbox.send(node, &Message::NotLeader(correlation_id));
         } else if let Ok(request) = postcard::from_bytes(request) {
+            if low_space::adds_data(&request) && self.lifecycle.most_are_low_on_space(&self.disk) {
+                return self.put_off_for_space(env, (node, correlation_id));
+            }
             self.lead(env, caller, group, |leader, parts| leader.handle_request(parts, node, correlation_id, request));
             // The outcome waits for a commit. A caller that heard nothing until then would take this node for dead, and
             // keep all but a few of its requests back.

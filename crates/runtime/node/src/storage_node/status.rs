@@ -20,7 +20,8 @@ impl StorageNode {
             serving: self.lifecycle.is_serving() && !self.recut.is_retired(),
             is_held: env.held.is_some(),
             absent_peers,
-            last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
+            last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow() || self.disk.is_low,
+            disk_is_late: self.disk.is_late(),
             lags: env.verdict.is_spared,
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
@@ -87,6 +88,7 @@ impl StorageNode {
         status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
+        status.disk_reads_hang = self.disk.reads_hang();
         status.refuses_writes = self.disk.is_low || self.disk.is_slow() && self.disk.is_overloaded();
         status.unheard = self.lifecycle.silent_witnesses().collect();
         status.snapshot_restarts = total(Group::snapshot_restarts) as u64;

@@ -27,8 +27,10 @@ pub struct Header {
     /// The sender's peers that are silent or not serving, as a mask of replica indexes.
     pub absent_peers: u8,
     /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
-    /// draining, has only just come back, or has a slow disk.
+    /// draining, has only just come back, or has a slow or nearly full disk.
     pub last_resort: bool,
+    /// Whether the sender's disk is slow or becoming so. A heartbeat would say it too late, since that waits for a sync.
+    pub disk_is_late: bool,
     /// Whether the sender is [spared for its lag](crate::lag). It is then passed over too.
     pub lags: bool,
     /// How many credits the receiver may have in use at the sender, in each of its windows.

@@ -58,6 +58,8 @@ pub enum Fitness {
     /// The replica is draining, catching up or cut off, or its clock has stopped.
     #[default]
     Unable,
+    /// A read of its store hangs, so it can answer only for what it has in memory.
+    ReadsHang,
     LowOnSpace,
     /// Its witnesses find it well behind another replica.
     Lagging,

@@ -124,3 +124,38 @@ fn neither_a_repair_nor_a_new_disk_has_a_replica_scan_cold_buckets_until_they_ar
         assert_eq!(cluster.status(SETS[2]).digest, cluster.status(SETS[0]).digest);
     }
 }
+
+#[test]
+fn a_leader_whose_reads_hang_gives_way_and_says_so_until_they_end() {
+    let mut cluster = crate::stocked(1);
+    chill(&mut cluster, UNITS);
+    cluster.wait(SECOND);
+    let stuck = cluster.leader(UNITS);
+    UNITS.iter().for_each(|node| cluster.disks[node].0.borrow_mut().slow = *node == stuck);
+    cluster.fetches_hang = true;
+    let (count, began) = (cluster.send("count u"), cluster.now);
+    assert_eq!(cluster.answer(count), "Units([1])");
+    assert!(cluster.now - began <= 1500 * MILLISECOND, "it took {} µs", cluster.now - began);
+    cluster.wait(60 * SECOND);
+    let status = cluster.status(stuck);
+    assert!(!status.leader && status.disk_slow && status.disk_reads_hang);
+
+    end_hung_fetches(&mut cluster);
+    cluster.wait(6 * SECOND);
+    assert!(!cluster.status(stuck).disk_slow && !cluster.status(stuck).disk_reads_hang);
+}
+
+#[test]
+fn a_leader_keeps_its_place_while_its_reads_wait_in_a_queue_that_moves() {
+    let mut cluster = crate::stocked(1);
+    chill(&mut cluster, UNITS);
+    let leader = cluster.leader(UNITS);
+    cluster.fetches_hang = true;
+    (0..100).for_each(|n| _ = cluster.send(&format!("count u{n}")));
+    for _ in 0..30 {
+        cluster.wait(100 * MILLISECOND);
+        let (node, key, value) = cluster.hung_fetches.pop().unwrap();
+        cluster.input_once(node, Input::Fetched { key: &key, value: Some(&value) });
+        assert!(cluster.status(leader).leader && !cluster.status(leader).disk_slow);
+    }
+}

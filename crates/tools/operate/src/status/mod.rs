@@ -210,7 +210,7 @@ impl Report {
             && shards.iter().all(Shard::is_healthy)
             && mixture.is_none();
         // If another replica were stopped, and lost its disk, it could not catch up from one that cannot be read.
-        let other = !ready || answered().any(|(_, status)| status.disk_unreadable);
+        let other = !ready || answered().any(|(_, status)| status.disk_unreadable || status.disk_reads_hang);
         let (missing_version, mixed_secrets) = (versions::find(&nodes, answers), secrets::find(&nodes, answers));
         let half_changed_secret = mixed_secrets.is_some() || answered().any(|(_, it)| !it.unpaired_secrets.is_empty());
         let has_wrong_build = missing_version.is_some() || answered().any(|(_, it)| it.unjudged_build.is_some());

@@ -183,6 +183,7 @@ pub(super) mod tests {
         assert!(report(well()).healthy);
         assert!(report(Status { old_recovery: true, ..well() }).ready);
         assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
+        assert!(!report(Status { disk_slow: true, disk_reads_hang: true, ..well() }).ready);
 
         let call = StuckCall { seconds: 61, ..StuckCall::default() };
         let cases = [

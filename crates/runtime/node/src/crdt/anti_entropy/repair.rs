@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::caller::Responder;
 use crate::crdt::large::is_large;
-use crate::crdt::{Replica, Source};
+use crate::crdt::{Replica, Source, StoredValue};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
@@ -234,7 +234,14 @@ impl Replica {
         }
     }
 
+    /// A nearly full disk takes only what has no facts, such as a tombstone. With no receipt, the sender goes on slowly.
     pub fn handle_repair(&mut self, env: &mut Env, disk: &mut Disk, from: NodeId, number: u64, entries: &Entries) {
+        let has_facts =
+            |(_, value): &(Bytes, Bytes)| StoredValue::received(value).is_some_and(|it| !it.facts.bytes().is_empty());
+        if disk.is_low && entries.iter().any(has_facts) {
+            let others = entries.iter().filter(|entry| !has_facts(entry)).cloned().collect();
+            return self.merge_entries(disk, &others, Source::Repair);
+        }
         self.merge_entries(disk, entries, Source::Repair);
         env.outbox.send_durably(from, &Message::from(PeerMessage::Repaired { number }));
     }
