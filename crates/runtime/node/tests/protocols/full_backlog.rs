@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{CONNECT_LIMIT, CallId, CallResponse, Input, MILLISECOND, Micros, NoResponse, SECOND};
+use becalm_node::{CONNECT_LIMIT, CallId, CallResponse, Input, MILLISECOND, Micros, NoResponse, Program, SECOND};
 
 use crate::admission::with_few_places;
 use crate::cluster::{Cluster, FLOWS, SETS};
 use crate::edits::run;
+use crate::program::{buy_retrying_for, role};
 
 const TICK: Micros = 10 * MILLISECOND;
 const TIME_TO_ANSWER: Micros = 4 * SECOND;
@@ -74,7 +75,9 @@ fn a_service_that_takes_no_connections_keeps_a_leader_within_its_memory_and_is_c
     const BUDGET: usize = 300_000;
     let (mut cluster, mut service) = (with_few_places(9000), Service::default());
     cluster.tune = Some(|tuning| (tuning.flow_bytes, tuning.max_calls) = (BUDGET, 40));
-    run(&mut cluster, None);
+    // The outage lasts about a minute, since a tick ends only at some node's timer. No call may expire merely for that.
+    static PATIENT: Program = role(1, &[(0, 1, buy_retrying_for::<1, 200>)]);
+    run(&mut cluster, Some(&PATIENT));
     let leader = cluster.leader(FLOWS);
     for tick in 0..3000 {
         cluster.send(&format!("buy k{tick} 1"));
@@ -84,8 +87,11 @@ fn a_service_that_takes_no_connections_keeps_a_leader_within_its_memory_and_is_c
     }
     assert!(service.began.len() < 5 * 32, "{} keys are frozen for a window of 32", service.began.len());
     service.idle_connections = 1000;
+    let back_at = cluster.now;
     (0..6000).for_each(|_| service.tick(&mut cluster));
     assert_eq!(service.heard_after.len(), service.began.len());
+    let last = service.began.iter().map(|(id, began)| began + service.heard_after[id]).max().unwrap() - back_at;
+    assert!(last < 6000 * TICK, "a call reached the service {last} µs after it was back");
     assert_eq!(cluster.ask("buy j 1"), "sealed ");
 }
 

@@ -251,9 +251,7 @@ fn a_wave_of_workflows_that_need_a_dead_shard_does_not_keep_its_keys_frozen_for_
     adds.into_iter().for_each(|add| assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Done")));
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the folds are outside the budget")]
 fn the_replicas_of_a_large_value_keep_a_wave_of_its_folds_within_their_memory() {
     const MEMORY: usize = 16 << 20;
     static HUGE_VALUES: Program = Program {
@@ -279,7 +277,7 @@ fn the_replicas_of_a_large_value_keep_a_wave_of_its_folds_within_their_memory() 
     cluster.hung_logs.extend(UNITS.map(|node| (node, Default::default())));
     (0..100).for_each(|n| _ = cluster.send(&format!("say k{} {n}", n % 10)));
     let mut most = 0;
-    for _ in 0..20 {
+    for _ in 0..100 {
         cluster.wait(20 * MILLISECOND);
         cluster.history.clear();
         let unsynced: usize = cluster.hung_logs[&leader].iter().map(|(_, batch)| batch.len()).sum();
