@@ -8,19 +8,21 @@ An entry grew with the backlog, up to 4 MiB. Over 512 KiB its append is a long m
 A leader of counters closed no entry at all, since only workflows and sweeps did so.
 
 ## Fix
-An entry is closed at 256 KiB, also between requests. Up to 16 closed entries are in flight, at the pace that long messages already had: two, and as many more bytes as were committed in the last tenth or fifth of a second.
-An append begins a new packet once the last has 64 KiB.
+An entry is closed, also between requests, at a quarter of what its group has committed in the last tenth or fifth of a second, and at between 64 and 256 KiB.
+Up to 16 closed entries are in flight, at the pace that long messages already had: 128 KiB, and as much more as was committed in that time. An append begins a new packet once the last has 64 KiB.
 
 | Option | On a link of 500 kB a second, with a backlog of 3.5 MB |
 | --- | --- |
-| 4 MiB in flight, with no pace | Reads failed, since their rounds waited behind it all |
-| The pace alone | The leader was deposed. Two entries shared a packet, so its followers heard nothing for a second |
-| The pace, and a packet for each entry | It keeps its place, and under 1 MiB is ahead of a read |
+| Entries of 256 KiB, and 4 MiB in flight | Reads failed, since their rounds waited behind it all |
+| Entries of 256 KiB, at that pace | Each took half a second, and two or three were on the link |
+| Entries that follow the pace | A read waited behind at most 284 kB, and 353 kB at twice the rate |
 
-Entries of 64 KiB were not tried. They would suit thinner links, but a leader looks a key up in each entry that waits.
+Entries of always 64 KiB were not tried, since a leader looks a key up in each entry that waits.
+
+The leader of the thin links lost its place with each option, and we first blamed a missed election timeout. In the last two it had been found to [lag](../lag.md), and had given way. With one follower it stays.
 
 ## Test
-`protocols/backlogs.rs` writes 5 MB a second over the same round trips. Without the fix a write took up to 196 ms before them, and 698 ms 3 s after. It also has the thin link.
+`protocols/backlogs.rs` writes 5 MB a second over the same round trips. Without the fix a write took up to 196 ms before them, and 698 ms 3 s after. With it both are 152 ms. That file also has the thin links.
 
 `the_replicas_of_a_large_value_…` ([282](282-watermark-copies-large-outcomes.md)) was expected to fail, and now passes in a run five times as long: 9.5 MB, from 18.5.
 
@@ -28,5 +30,7 @@ Entries of 64 KiB were not tried. They would suit thinner links, but a leader lo
 The change made the outage 62.8 s, and one call expired. Without the change, outages of 58, 61, 63 and 66 s each let three or more expire. Its calls now have 200 s, and each must be heard within 60 s of the service's return. That the retries of 70 suspended workflows take 40 s is still to be looked into.
 
 ## Cost
-Below about 270 kB a second, one full entry takes as long as an election timeout. Entries of that size did so before, but a burst of over 512 KiB went in pieces of 64 KiB, and now does not.
-On slow disks the window grows by two entries with each commit, and at most 4 MiB are in flight, where 8 could be. It has not been run on many machines, where short entries alone were no cure.
+A leader whose backlog fills thin links to both followers is now found to lag, and hands its group over. In the same test with long messages it was not.
+On slow disks the window grows by 128 KiB with each commit, and 1 to 4 MiB are in flight, where 8 could be. It has not been run on many machines, where short entries alone were no cure.
+
+The three seeds of `a_surge_of_impatient_clients_…`, which is expected to fail, no longer show [153](153-latency-after-a-surge.md). Nothing here was aimed at that, so the test goes on to further seeds.

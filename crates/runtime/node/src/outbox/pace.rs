@@ -28,8 +28,13 @@ impl Pace {
     }
 
     pub fn window(&mut self, now: Time, piece: usize) -> usize {
+        2 * piece + self.lately(now)
+    }
+
+    /// The bytes that have arrived in the last tenth or fifth of a second.
+    pub fn lately(&mut self, now: Time) -> usize {
         self.move_to(now);
-        2 * piece + self.arrived[0] + self.arrived[1]
+        self.arrived[0] + self.arrived[1]
     }
 
     fn move_to(&mut self, now: Time) {

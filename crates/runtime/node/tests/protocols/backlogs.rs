@@ -8,9 +8,12 @@ use crate::after_a_burst::step;
 use crate::cluster::{Cluster, UNITS};
 use crate::long_messages::over_links_in_steps;
 
+/// A packet's sender, its receiver and its bytes.
+type Packet = (NodeId, NodeId, Vec<u8>);
+
 /// Carries the packets that cut links have lost, in their order.
 #[derive(Default)]
-pub struct LongLinks(VecDeque<(Micros, (NodeId, NodeId, Vec<u8>))>);
+pub struct LongLinks(VecDeque<(Micros, Packet)>);
 
 impl LongLinks {
     /// Goes on for 2 ms.
@@ -57,25 +60,41 @@ fn commits_are_as_quick_after_two_slow_seconds_as_before() {
     assert!(before.max(after) < 250, "writes took up to {before} ms before, and {after} ms after");
 }
 
+/// Sends 3.5 MB of writes at once, while the leader's links to its followers are thin, and reads for as long as they take.
+/// Gives the most bytes that a read has waited behind.
+fn read_beside_a_backlog(cluster: &mut Cluster, bytes_in_a_millisecond: u64) -> u64 {
+    cluster.disconnect(&UNITS[..1], &UNITS[1..]);
+    (0..350).for_each(|number| _ = increment(cluster, number));
+    let (mut read, mut longest) = (None, 0);
+    let span = SECOND + 4000 * SECOND / bytes_in_a_millisecond;
+    // A read waits for a round trip to a follower, on the same link.
+    over_links_in_steps(cluster, bytes_in_a_millisecond, span, step, |cluster| {
+        let (sent_at, id) = *read.get_or_insert_with(|| (cluster.now, cluster.send("count other")));
+        longest = longest.max(cluster.now - sent_at);
+        if let Some(answer) = cluster.answer_so_far(id) {
+            assert_eq!(answer, "Units([0])");
+            read = None;
+        }
+    });
+    longest / MILLISECOND * bytes_in_a_millisecond
+}
+
 #[test]
 fn a_backlog_crosses_a_thin_link_without_holding_up_heartbeats() {
     for bytes_in_a_millisecond in [500, 1000] {
-        let (mut cluster, [leader, followers @ ..]) = (with_usual_sizes(), UNITS);
-        cluster.disconnect(&[leader], &followers);
-        (0..350).for_each(|number| _ = increment(&mut cluster, number));
-        let (mut read, mut longest) = (None, 0);
-        // A read waits for a round trip to a follower, on the same link.
-        over_links_in_steps(&mut cluster, bytes_in_a_millisecond, 9 * SECOND, step, |cluster| {
-            assert!(cluster.status(leader).leader, "a backlog has deposed its leader");
-            let (sent_at, id) = *read.get_or_insert_with(|| (cluster.now, cluster.send("count other")));
-            longest = longest.max(cluster.now - sent_at);
-            if let Some(answer) = cluster.answer_so_far(id) {
-                assert_eq!(answer, "Units([0])");
-                read = None;
-            }
-        });
-        let ahead = longest / MILLISECOND * bytes_in_a_millisecond;
-        assert!(ahead < 1 << 20, "a read has waited behind {ahead} bytes");
-        assert_eq!(cluster.status(followers[0]).log_ends, cluster.status(leader).log_ends);
+        let (mut cluster, [leader, follower, other]) = (with_usual_sizes(), UNITS);
+        // With two followers, they would find that the leader lags, and it would give way.
+        cluster.cut_off.insert(other);
+        let term = cluster.status(leader).log_ends[0].0;
+        let ahead = read_beside_a_backlog(&mut cluster, bytes_in_a_millisecond);
+        assert!(ahead < 1 << 19, "a read has waited behind {ahead} bytes");
+        let [own, theirs] = [leader, follower].map(|node| cluster.status(node).log_ends[0]);
+        assert!(own == theirs && own.0 == term, "the leader is at {own:?}, and its follower at {theirs:?}");
     }
+}
+
+#[test]
+fn reads_go_on_while_a_leader_with_a_backlog_on_thin_links_gives_way() {
+    let ahead = read_beside_a_backlog(&mut with_usual_sizes(), 500);
+    assert!(ahead < 1 << 20, "a read has waited behind {ahead} bytes");
 }
