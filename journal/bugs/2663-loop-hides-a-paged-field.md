@@ -8,9 +8,10 @@ By an independent test. `[member.email for code in granted]` passed for showing 
 
 ## Fix
 A loop shows only parts of its own elements, a map's keys count only if they are whole elements, and a 204 or 205 shows nothing. Cursors can no longer be made up. The rule now stops only new texts, so that one that has served still builds.
+The first fix also rejected a page that is taken inside a loop and shown whole, which an independent test found. A loop now shows those too.
 
 ## Test
-Four more cases in `a_reply_may_hide_nothing_that_cursors_would_reveal`.
+More cases in `a_reply_may_hide_nothing_that_cursors_would_reveal`.
 
 ## Cost
 Such a text must be mended at its next edit.

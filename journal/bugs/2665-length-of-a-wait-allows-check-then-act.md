@@ -9,6 +9,7 @@ The deadline's count was not among what decides whether or when a step goes on. 
 ## Fix
 The path after a step depends on the racy reads in its deadline, and in its expressions if they can make it fail. The search for failures that judges retries decides that.
 To count every expression of every step would reject `let n = count(users)` for a reply, which decides nothing.
+An independent test found that the first fix rejected `cents / (before + cents)`, where `cents` is declared `Int(1..999)`. That divisor is now known to be positive.
 
 ## Test
 `a_racy_read_may_not_delay_or_stop_a_merge_into_its_own_state`.

@@ -88,28 +88,43 @@ impl Replies {
             ExprKind::Record(_) | ExprKind::List(_) | ExprKind::Variant(..) => expr.children(),
             ExprKind::ListOf(item, clauses) => return self.of_loop(item, clauses).0,
             // A map sorts its keys, and so does not show which of them go with what is shown elsewhere.
-            ExprKind::MapOf(key, _, clauses) => {
-                let (contents, element) = self.of_loop(key, clauses);
-                let Type::List(ty) = &clauses[0].input().ty else { return Contents::default() };
-                let is_whole = |(page, path): Part| covers(&contents.has, page, &path, ty);
-                return if element.is_some_and(is_whole) { contents } else { Contents::default() };
+            ExprKind::MapOf(key, value, clauses) => {
+                let (mut keys, element) = self.of_loop(key, clauses);
+                let is_whole = |(page, path): Part| matches!(&clauses[0].input().ty, Type::List(ty) if covers(&keys.has, page, &path, ty));
+                if !element.is_some_and(is_whole) {
+                    keys.has.clear();
+                }
+                keys.has.extend(self.contents(value).has.into_iter().filter(|part| takes(value, part)));
+                return keys;
             }
             _ => Vec::new(),
         };
         Contents { is: None, has: parts.into_iter().flat_map(|part| self.contents(part).has).collect() }
     }
 
-    /// What a comprehension has, and the part that its variable is. It may run no turn, so it shows only parts of its own elements.
+    /// What a comprehension has, and the part that its variable is. It may run no turn, so it shows only parts of its own elements,
+    /// and of pages that are taken in a turn after its last filter.
     fn of_loop(&mut self, body: &Expr, clauses: &[Clause]) -> (Contents, Option<Part>) {
-        let [Clause::Each(variable, all), rest @ ..] = clauses else { return Default::default() };
-        let element = self.contents(all).within(ELEMENT);
-        self.variables.insert(*variable, element.clone());
-        for clause in rest {
-            let Clause::Let(name, value) = clause else { return Default::default() };
-            self.bind(*name, value);
+        let (mut element, mut shown_with) = (None, vec![body]);
+        for (index, clause) in clauses.iter().enumerate() {
+            match clause {
+                Clause::Let(name, value) => {
+                    self.bind(*name, value);
+                    shown_with.push(value);
+                }
+                Clause::Each(variable, all) if index == 0 => {
+                    let contents = self.contents(all).within(ELEMENT);
+                    element.clone_from(&contents.is);
+                    self.variables.insert(*variable, contents);
+                }
+                _ => (element, shown_with) = (None, vec![body]),
+            }
         }
-        let is_own = |part: &Part| element.is.as_ref().is_some_and(|own| part.0 == own.0 && part.1.starts_with(&own.1));
-        (Contents { is: None, has: self.contents(body).has.into_iter().filter(is_own).collect() }, element.is)
+        let is_own = |part: &Part| {
+            element.as_ref().is_some_and(|own| part.0 == own.0 && part.1.starts_with(&own.1))
+                || shown_with.iter().any(|expr| takes(expr, part))
+        };
+        (Contents { is: None, has: self.contents(body).has.into_iter().filter(is_own).collect() }, element)
     }
 
     fn show_the_items_of(&self, page: &Expr) -> bool {
@@ -125,4 +140,9 @@ fn covers(shown: &BTreeSet<Part>, page: *const Expr, path: &[usize], ty: &Type) 
     let covers_field = |(index, field): (usize, &(_, Type))| covers(shown, page, &[path, &[index]].concat(), &field.1);
     (0..=path.len()).any(|length| shown.contains(&(page, path[..length].to_vec())))
         || matches!(ty, Type::Record(fields) if fields.iter().enumerate().all(covers_field))
+}
+
+/// Whether the part's page is taken within the expression.
+fn takes(expr: &Expr, part: &Part) -> bool {
+    expr.subexpressions().any(|it| std::ptr::eq(it, part.0))
 }

@@ -52,6 +52,7 @@ pub struct Failures<'a> {
     tested: Vec<Place>,
     /// Whether each variable is known not to be zero, by its definition.
     is_nonzero: Vec<bool>,
+    positive_parameters: BTreeSet<VarId>,
     /// Only the search for what arrival decides in requests has this.
     amounts: Option<Amounts<'a>>,
 }
@@ -65,6 +66,7 @@ impl<'a> Failures<'a> {
             is_in_request: false,
             tested: Vec::new(),
             is_nonzero: vec![false; program.variables.len()],
+            positive_parameters: BTreeSet::new(),
             amounts: None,
         }
     }
@@ -74,7 +76,9 @@ impl<'a> Failures<'a> {
         let mut this =
             Failures { is_in_request: true, magnitudes, amounts: Some(Amounts::of(program)), ..Failures::new(program) };
         for &param in program.requests.iter().flat_map(|request| &request.params) {
-            this.is_nonzero[param] = excludes_zero(&program.variables[param].ty);
+            let ty = &program.variables[param].ty;
+            this.is_nonzero[param] = excludes_zero(ty);
+            this.positive_parameters.extend(matches!(ty, Type::Int(Some((1.., _)))).then_some(param));
         }
         this
     }
@@ -130,8 +134,14 @@ impl<'a> Failures<'a> {
     }
 
     fn is_nonzero(&mut self, expr: &Expr) -> bool {
-        let mut is_positive_sum =
-            |one: &Expr, other| matches!(one.kind, ExprKind::Int(1..)) && self.growth.shape(other).non_negative();
+        let mut is_positive_sum = |one: &Expr, other| {
+            let is_positive = match one.kind {
+                ExprKind::Int(value) => value > 0,
+                ExprKind::Var(variable) => self.positive_parameters.contains(&variable),
+                _ => false,
+            };
+            is_positive && self.growth.shape(other).non_negative()
+        };
         let by_form = match &expr.kind {
             ExprKind::Int(value) => *value != 0,
             ExprKind::Binary(BinaryOp::Add, a, b) => is_positive_sum(a, b) || is_positive_sum(b, a),
