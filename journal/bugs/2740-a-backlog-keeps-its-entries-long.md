@@ -33,4 +33,4 @@ The change made the outage 62.8 s, and one call expired. Without the change, out
 A leader whose backlog fills thin links to both followers is now found to lag, and hands its group over. In the same test with long messages it was not.
 On slow disks the window grows by 128 KiB with each commit, and 1 to 4 MiB are in flight, where 8 could be. It has not been run on many machines, where short entries alone were no cure.
 
-The three seeds of `a_surge_of_impatient_clients_…`, which is expected to fail, no longer show [153](153-latency-after-a-surge.md). Nothing here was aimed at that, so the test goes on to further seeds.
+The three seeds of `a_surge_of_impatient_clients_…`, which is expected to fail, no longer show [153](153-latency-after-a-surge.md). Nothing here was aimed at that, so the test goes on to further seeds, of which 90 shows it.
