@@ -155,7 +155,7 @@ fn errors_between_a_read_and_a_merge(steps: &str) -> String {
     let (program, checked) = check(&format!(
         r#"role Seat by seat: Text, replicas 3  state sitting at Seat: Set<Text>  state closed at Seat: Flag
         fn share(a: Int, b: Int) -> Int = a / b
-        request ask(seat: Text, user: Text, some: Int(1..9), any: Int(-9..9)) = PUT "/{{seat}}/{{user}}"
+        request ask(seat: Text, user: Text, cents: Int(1..9), change: Int(-9..9)) = PUT "/{{seat}}/{{user}}"
         ask |> once user at Seat[seat] |> read sitting[seat] as users ordered "one moment" |> early reply 202 {{}}
             |> {steps} |> merge user into sitting[seat] |> done"#
     ));
@@ -171,7 +171,7 @@ fn a_racy_read_may_not_delay_or_stop_a_merge_into_its_own_state() {
         format!("let hours_each = 2 * count(users) |> wait hours_each hours {unless}"),
         "let n = 1 / (1 - count(users))".into(),
         "let n = share(1, count(users))".into(),
-        "let n = 100 / (count(users) + any)".into(),
+        "let n = 100 / (count(users) + change)".into(),
     ] {
         assert_eq!(errors_between_a_read_and_a_merge(&steps), "check-then-act on merged state", "{steps}");
     }
@@ -179,7 +179,7 @@ fn a_racy_read_may_not_delay_or_stop_a_merge_into_its_own_state() {
         format!("wait count(user) hours {unless}"),
         "let n = count(users) + 1".into(),
         "let n = 100 / (count(users) + 1)".into(),
-        "let n = 100 * some / (count(users) + some)".into(),
+        "let n = 100 * cents / (count(users) + cents)".into(),
         "let n = if count(users) == 0 then 0 else 100 / count(users)".into(),
     ] {
         assert_eq!(errors_between_a_read_and_a_merge(&steps), "", "{steps}");

@@ -37,7 +37,7 @@ fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
         "reply [user => 0 for user in found.items]",
         r#"if id == "" => reply found.items |> reply found"#,
         "reply [{ user, others: page(all, none, 3).items } for user in found.items]",
-        "reply { found, each: [page(all, given, 3) for given in cursor if given != id] }",
+        "reply { found, each: [page(all, cursor, 3) for given in cursor if given != id] }",
         "reply { found, each: [user.name => page(all, none, 3) for user in all] }",
     ] {
         assert_eq!(with(steps), "", "{steps}");
@@ -50,7 +50,7 @@ fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
         "reply [{ a: user.name, b: [user.private for given in cursor] } for user in found.items]",
         "reply [found for given in cursor]",
         "reply { a: [user.name => 0 for user in found.items], b: [user.private for user in found.items] }",
-        "reply { found, each: [page(all, given, 3).next for given in cursor] }",
+        "reply { found, each: [page(all, cursor, 3).next for given in cursor] }",
         "reply { found, each: [user for user in all if count(page(all, cursor, 3).items) > 1] }",
         "reply 204 found",
         "reply found.next",

@@ -29,10 +29,7 @@ pub struct Header {
     /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
     /// draining, has only just come back, or has a slow or nearly full disk.
     pub last_resort: bool,
-    /// Whether the sender's disk is slow or becoming so. A heartbeat would say it too late, since that waits for a sync.
-    pub disk_is_late: bool,
-    /// Whether the sender is [spared for its lag](crate::lag). It is then passed over too.
-    pub lags: bool,
+    pub slowness: Slowness,
     /// How many credits the receiver may have in use at the sender, in each of its windows.
     pub credits: Credits,
     /// Whether the sender has no room for new writes.
@@ -50,6 +47,28 @@ pub struct Header {
     /// The furthest log position that the sender has seen from the receiver. A receiver whose log is shorter has been
     /// rolled back, and must start a new incarnation.
     pub last_seen: LastSeen,
+}
+
+/// How the sender is slow. It is sent as one byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub struct Slowness {
+    /// Whether the sender is [spared for its lag](crate::lag). It is then passed over, as a last resort is.
+    pub lags: bool,
+    /// Whether the sender's disk is slow or becoming so. A heartbeat would say it too late, since that waits for a sync.
+    pub disk_is_late: bool,
+}
+
+impl From<Slowness> for u8 {
+    fn from(slowness: Slowness) -> u8 {
+        u8::from(slowness.lags) | u8::from(slowness.disk_is_late) << 1
+    }
+}
+
+impl From<u8> for Slowness {
+    fn from(bits: u8) -> Slowness {
+        Slowness { lags: bits & 1 != 0, disk_is_late: bits & 2 != 0 }
+    }
 }
 
 /// A packet's last byte is the length of its header, unless it is this. The two bytes before it then have that length.
@@ -99,6 +118,15 @@ mod tests {
             let mut packet = [b"messages", &header[..]].concat();
             put_length(&mut packet, length);
             assert_eq!(split_off_header(&packet), Some((&b"messages"[..], &header[..])));
+        }
+    }
+
+    #[test]
+    fn each_slowness_is_received_as_it_was_sent() {
+        for (lags, disk_is_late) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (mut packet, slowness) = (Vec::new(), Slowness { lags, disk_is_late });
+            close_packet(&mut packet, &Header { slowness, ..Header::default() });
+            assert_eq!(open_packet(&packet).unwrap().0.slowness, slowness);
         }
     }
 
