@@ -8,6 +8,8 @@ An independent review found it, as K26. A webhook's file that was read in mid-wr
 
 A least length would refuse the recipe's secret. Two reads alone could both meet a file that a job rewrites each second.
 
+An independent test of that found that a gateway would not start on a file of comments, so one withdrawn secret took every route away at the next restart. It now starts, and `status` fails.
+
 **Test.** `the_start_of_a_secret_that_is_being_written_never_counts`, and `a_comment_is_no_secret`.
 
 **Cost.** A change takes a second longer, or two under `up`. A writer that stalls for over a second, or a node that starts in mid-write, can still show a part for a moment, so the manual says to rename.

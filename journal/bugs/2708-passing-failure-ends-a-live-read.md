@@ -6,6 +6,8 @@ Two independent tests found it. After 15 s without a majority, Chromium had clos
 
 **Fix.** After 503 or 504 a live request rests and runs again, for 8 s. If the failure lasts, it is a `problem` event, even if it comes first. So is an overloaded gateway's refusal, and so are the written HAProxy's own 502, 503 and 504. A drain still ends its streams at once.
 
+An independent test of that found a stream silent for 20 s, which HAProxy cut at 15: a run that timed out was followed by a rest four times as long. A failed run now rests for a second, and an open stream gets its comments meanwhile.
+
 A gateway with no room for another stream still answers 503, as P523 promises. The manual has the loop that a page needs for that, and for other proxies.
 
 **Test.** `a_failure_that_may_pass_is_told_only_if_it_lasts_…`, and `a_live_read_that_finds_no_gateway_…` in `balancer`.

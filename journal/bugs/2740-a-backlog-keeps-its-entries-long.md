@@ -27,7 +27,7 @@ The leader of the thin links lost its place with each option, and we first blame
 `the_replicas_of_a_large_value_…` ([282](282-watermark-copies-large-outcomes.md)) was expected to fail, and now passes in a run five times as long: 9.5 MB, from 18.5.
 
 `a_service_that_takes_no_connections_…` failed with this change, and was wrong. Its outage of 3,000 ticks lasted 57.7 s, since a tick ends at some node's timer, and its last retry came 40 s later, of the 100 s that its calls had.
-The change made the outage 62.8 s, and one call expired. Without the change, outages of 58, 61, 63 and 66 s each let three or more expire. Its calls now have 200 s, and each must be heard within 60 s of the service's return. That the retries of 70 suspended workflows take 40 s is still to be looked into.
+The change made the outage 62.8 s, and one call expired. Without the change, outages of 58, 61, 63 and 66 s each let three or more expire. Its calls now have 200 s, and each must be heard within 43 s of the service's return. That the retries of 70 suspended workflows take 40 s is still to be looked into.
 
 ## Cost
 A leader whose backlog fills thin links to both followers is now found to lag, and hands its group over. In the same test with long messages it was not.

@@ -95,7 +95,7 @@ impl<'a> Emitter<'a> {
         let check = if is_a_key_set {
             quote!(becalm_data::SignedToken::check_keys)
         } else if self.program.signs_a_webhook(id) {
-            quote!(becalm_data::Scheme::check_secrets)
+            quote!(becalm_data::Scheme::check_setting)
         } else if self.program.services.iter().any(|service| service.sends_in_a_header(id)) {
             quote!(|value| #shape.check_word(value).and(becalm_node::CallHeaders::check_value(value.as_bytes())))
         } else {

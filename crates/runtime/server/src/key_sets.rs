@@ -32,8 +32,9 @@ pub fn follow(setup: &'static NodeSetup, mailbox: Mailbox) -> std::io::Result<()
     let settings = schema.settings.iter().enumerate().filter(|(_, setting)| setting.reader == Reader::Token);
     let mut sets = Vec::from_iter(settings.filter_map(|(index, setting)| {
         let source = setup.cluster.settings.get(setting.name)?;
-        let (name, check, value) = (setting.name, setting.check, setup.served_setting(setting.name)?);
+        let (name, value) = (setting.name, setup.served_setting(setting.name)?);
         let is_of_a_webhook = Keys::read(&value).is_err();
+        let check = if is_of_a_webhook { Scheme::check_secrets } else { setting.check };
         Some(KeySet { index, name, check, source, is_of_a_webhook, value, last_read: None, is_unusable: false })
     }));
     if sets.is_empty() {

@@ -157,8 +157,10 @@ impl LiveRequests {
                 node.end_live(id);
                 continue;
             };
-            let rest = if node.watch_live(now, id) && !has_failed { WATCHED_REST } else { UNWATCHED_REST };
-            self.rest_until(id, rested_at.clamp(now + rest, now + WATCHED_REST));
+            let rest = if node.watch_live(now, id) { WATCHED_REST } else { UNWATCHED_REST };
+            // A run that has timed out was slow, and a rest in proportion would leave a balancer to cut the request off.
+            let due = if has_failed { now + UNWATCHED_REST } else { rested_at.clamp(now + rest, now + WATCHED_REST) };
+            self.rest_until(id, due);
         }
         for id in std::mem::take(node.woken_live()) {
             if let Some(&Live { due: Some(due), rested_at, .. }) = self.all.get(&id) {

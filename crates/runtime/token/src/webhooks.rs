@@ -32,6 +32,11 @@ impl Scheme {
         each_of(secrets).next().map(drop).ok_or_else(|| "must have a webhook's secret, or one on each line".into())
     }
 
+    /// Like [`Scheme::check_secrets`], but a text of comments passes. It withdraws every secret, and must not stop a start.
+    pub fn check_setting(text: &str) -> Result<(), String> {
+        if text.trim_start_matches('\u{feff}').trim().is_empty() { Scheme::check_secrets(text) } else { Ok(()) }
+    }
+
     /// Whether two settings have a secret in common, so that a body which is signed for one passes for the other.
     pub fn share_a_secret(one: &str, other: &str) -> bool {
         each_of(one).any(|secret| each_of(other).any(|it| it == secret))

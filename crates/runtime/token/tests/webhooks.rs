@@ -69,6 +69,8 @@ fn a_comment_is_no_secret() {
         assert!(!passes(GitHub, secrets, &signed_with("#old"), NOW), "{secrets}");
     }
     assert!(["# none yet", "#", "#a\n#b"].into_iter().all(|secrets| Scheme::check_secrets(secrets).is_err()));
+    assert!(Scheme::check_setting("# none yet").is_ok() && Scheme::check_setting("\u{feff} \n").is_err());
+    assert!(!passes(GitHub, "# none yet", &signed_with("none"), NOW));
     assert!(passes(GitHub, "#x7k\n", &signed_with("#x7k"), NOW), "a lone word is a secret");
 }
 

@@ -23,7 +23,7 @@ pub fn usable(program: &Program, values: &Values) -> Result<Values> {
         } else if program.tokens.iter().any(|token| token.keys == id) {
             becalm_token::Keys::parse(text).map_err(refuse)?;
         } else if program.signs_a_webhook(id) {
-            becalm_token::Scheme::check_secrets(text).map_err(refuse)?;
+            becalm_token::Scheme::check_setting(text).map_err(refuse)?;
         } else if setting.ty == Type::Secret {
             *text = token(text).map_err(refuse)?;
         } else {

@@ -19,7 +19,7 @@ pub const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
 const LONGEST_REPLY: usize = 1 << 20;
 /// A reply that is the same again gives a comment, if the stream has been quiet for this long. Proxies close silent ones.
 const QUIET: Micros = 3 * SECOND;
-/// Runs may get 503 or 504 for this long before the client is told. A stream is then still quiet for less than a balancer allows.
+/// Runs may get 503 or 504 for this long before the client is told. Meanwhile they count as the last reply again.
 const PATIENCE: Micros = 8 * SECOND;
 const RETRY_EVERY: Micros = 10 * MILLISECOND;
 
@@ -56,11 +56,12 @@ impl Feed {
         }
         let json = if matches!(status, 204 | 205) { b"null" } else { json };
         self.failing_since = matches!(status, 503 | 504).then(|| self.failing_since.unwrap_or(now));
-        let digest = xxh3_128(json);
+        let is_tried_again = self.failing_since.is_some_and(|since| now < since + PATIENCE);
+        let digest = self.last.filter(|_| is_tried_again).map_or_else(|| xxh3_128(json), |(last, _)| last);
         let event = match self.last {
-            _ if self.failing_since.is_some_and(|since| now < since + PATIENCE) => return Told::Nothing,
+            None if is_tried_again => return Told::Nothing,
             None if status >= 300 && self.failing_since.is_none() => return Told::Error(status, json.into()),
-            _ if status >= 300 => return Told::LastEvent(problem_event(json)),
+            _ if status >= 300 && !is_tried_again => return Told::LastEvent(problem_event(json)),
             Some((last, at)) if last == digest && now < at + QUIET => return Told::Nothing,
             Some((last, _)) if last == digest => b":\n\n".into(),
             _ => event(b"", json),

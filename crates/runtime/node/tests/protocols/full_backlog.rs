@@ -91,7 +91,7 @@ fn a_service_that_takes_no_connections_keeps_a_leader_within_its_memory_and_is_c
     (0..6000).for_each(|_| service.tick(&mut cluster));
     assert_eq!(service.heard_after.len(), service.began.len());
     let last = service.began.iter().map(|(id, began)| began + service.heard_after[id]).max().unwrap() - back_at;
-    assert!(last < 6000 * TICK, "a call reached the service {last} µs after it was back");
+    assert!(last < 43 * SECOND, "a call reached the service {last} µs after it was back");
     assert_eq!(cluster.ask("buy j 1"), "sealed ");
 }
 

@@ -145,7 +145,8 @@ fn a_failure_that_may_pass_is_told_only_if_it_lasts_and_then_as_an_event() {
     let mut feed = Feed::default();
     assert!(feed.tell(at(0), 503, b"{}") == Told::Nothing && feed.is_failing());
     assert!(feed.tell(at(7), 200, b"[]") == Told::Event(b"data: []\n\n".into()) && !feed.is_failing());
-    assert_eq!([12, 19].map(|second| feed.tell(at(second), 503, b"{}")), [Told::Nothing, Told::Nothing]);
+    let comment = || Told::Event(b":\n\n".into());
+    assert_eq!([12, 14, 19].map(|second| feed.tell(at(second), 503, b"{}")), [comment(), Told::Nothing, comment()]);
     assert_eq!(feed.tell(at(20), 504, b"{}"), problem);
 }
 
