@@ -16,7 +16,7 @@ and each fix added a finder. The last found [ten kinds](bugs/2530-enum-in-place-
 **Repeats** (`proof.rs`). A request's effects are its `once`s, merges, folds, takes, commits and calls, and what rules derive. Two match if they store the same bytes behind the same tests and runtime errors.
 If only one version has unmatched effects, it does all that the other does. Otherwise every pair of them, one of each version, must be of a named kind:
 
-1. Both follow a `once` that both versions have, and no other workflow can make either increment.
+1. Both follow a `once` that both versions have, and two workflows cannot count one thing with them ([2545](bugs/2545-shared-increment-after-a-once.md)).
 2. Both raise one place of a `Max`, a `Min` or a `Flag`, with no loop.
 3. One state takes the place of another, and no version looks at both.
 
@@ -27,7 +27,7 @@ A version that does less may also fail only where the old one did. So a forgotte
 **Stored facts** (`stored.rs`, `identities.rs`) are a question of their own, which no option waives. It is asked against every version that has served, and leaves out what a later one has done already.
 
 - Identities of two types must have no bytes in common. `bytes.rs` builds an automaton for each `by`, and searches their product.
-- An identity that two requests or rules share keeps its type and number. No identity's parts change places, and no request takes over another's constants.
+- An identity that two requests or rules share keeps its type and number. No identity's parts change places, and no request or arm takes over another's constants ([2544](bugs/2544-constants-that-move.md)).
 - A new rule may not add to a place whose merge is lost, unless it derives that merge's very facts.
 
 Nothing new is recorded: the types and numbers follow from the texts of the served versions, which a cluster keeps.

@@ -42,6 +42,10 @@ impl<'a> Scope<'a> {
         Scope { params: &request.params, lets: lets.collect() }
     }
 
+    pub fn let_of(&self, name: VarId) -> Option<&'a Expr> {
+        self.lets.get(&name).copied()
+    }
+
     /// The expression that a chain of `let`s stands for.
     pub fn value<'e>(&self, expr: &'e Expr) -> &'e Expr
     where
@@ -244,11 +248,21 @@ impl Builder<'_, '_> {
     }
 
     fn text(&mut self, from: State, parts: &[Expr]) -> State {
-        let at = parts.iter().fold(from, |at, part| match &self.scope.value(part).kind {
-            ExprKind::Text(text) => text.bytes().fold(at, |at, byte| self.letter(at, &[byte..=byte])),
-            _ => self.repeated(at, |this, at| this.letter(at, &this.scope.alphabet(this.program, part))),
-        });
+        let at = self.letters(from, parts);
         self.exactly(at, &[0])
+    }
+
+    fn letters(&mut self, from: State, parts: &[Expr]) -> State {
+        parts.iter().fold(from, |at, part| {
+            let constant = match &self.scope.value(part).kind {
+                ExprKind::Text(text) => text.clone(),
+                ExprKind::Int(number) => number.to_string(),
+                ExprKind::Bool(value) => value.to_string(),
+                ExprKind::Format(inner) if self.bytes.moves.len() <= MOST_STATES => return self.letters(at, inner),
+                _ => return self.repeated(at, |this, at| this.letter(at, &this.scope.alphabet(this.program, part))),
+            };
+            constant.bytes().fold(at, |at, byte| self.letter(at, &[byte..=byte]))
+        })
     }
 
     /// One byte of a text, in which `00` and `01` are escaped.

@@ -45,6 +45,8 @@ pub struct Way {
     pub guards: Guards,
     /// The digests of its guards, and of the other steps and risks on the way.
     pub passed: BTreeSet<u64>,
+    /// For the digest of each step that has arms, that of the first way out which is taken.
+    forks: BTreeMap<u64, u64>,
 }
 
 /// What decides whether a merge into a `Max`, a `Min` or a `Flag` is made, or sets something off.
@@ -110,6 +112,11 @@ impl Way {
     /// Whether an event that goes the `other` way goes this one too.
     pub fn follows_from(&self, other: &Way) -> bool {
         self.guards.keys().all(|guard| other.passed.contains(guard))
+    }
+
+    /// Whether the two leave one step by different arms.
+    pub fn parts_from(&self, other: &Way) -> bool {
+        self.forks.iter().any(|(step, own)| other.forks.get(step).is_some_and(|others| others != own))
     }
 }
 
@@ -246,7 +253,7 @@ fn note_failures<'a>(
     // A request is refused whichever runtime error comes first, so only tests lead to a failure.
     let failure = |digest, span, steps: &Steps, meanings: &Meanings| {
         let passed = steps.iter().map(|it| way_out(it, meanings)).collect();
-        let way = Way { guards: turns(steps, false, meanings), passed };
+        let way = Way { guards: turns(steps, false, meanings), passed, forks: forks(steps, meanings) };
         Failure { digest, once: once_on(steps).map(|it| it.id), way, span }
     };
     if !is_reached(steps, meanings) {
@@ -285,7 +292,13 @@ fn way(effect: &Step, steps: &Steps, meanings: &Meanings) -> Way {
     Way {
         guards: guards(effect, steps, meanings).into_iter().chain(risks(&all, 0, meanings)).collect(),
         passed: steps.iter().map(|passed| way_out(passed, meanings)).chain(all_risks).collect(),
+        forks: forks(steps, meanings),
     }
+}
+
+fn forks(steps: &Steps, meanings: &Meanings) -> BTreeMap<u64, u64> {
+    let with_arms = steps.iter().rev().filter(|it| !it.0.arms.is_empty());
+    with_arms.map(|it| (meanings.steps[&it.0.id], way_out(it, meanings))).collect()
 }
 
 /// The steps on the way that can turn an event aside. A wait counts only before a `once`, whose stored answer it can withhold.

@@ -3,12 +3,16 @@
 //!
 //! Where a state has several types of identity, each is stored with its place among them. An edit can change those places.
 
-use becalm_ir::{Expr, ExprKind, Merge, Op, Program, Request, StepId, Type};
+use becalm_ir::{Expr, ExprKind, Merge, Op, Program, Request, Span, StepId, Type};
 use becalm_syntax::Diagnostic;
 
 use crate::bytes::{Bytes, Scope};
 use crate::effects::target_of;
+use crate::inheritance::{Owner, can_meet, is_taken_over};
+use crate::inlining::inlined;
+use crate::requests::same_route;
 use crate::shapes::first_names;
+use crate::{once_on, walk};
 
 /// The `by` of one merge.
 pub struct Identity<'a> {
@@ -17,10 +21,13 @@ pub struct Identity<'a> {
     pub step: StepId,
     /// The first name of its request. A rule has none.
     request: Option<&'a str>,
+    declared: Option<&'a Request>,
+    /// The `once` that it follows.
+    once: Option<StepId>,
     written: &'a Expr,
     kind: Option<i64>,
     /// Whether anything sets it off from the other identities of its type, as the start of `"refund/{id}"` does.
-    has_constants: bool,
+    pub has_constants: bool,
     /// The bytes of what is written, and the same after the number of its type.
     plain: Bytes,
     stored: Bytes,
@@ -39,18 +46,27 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
                 && !is_renamed(old, new, &olds, &news)
                 && !judged.iter().any(|it| !old.is_stored_like(it) && old.stored.overlaps(&it.stored))
         };
-        // No version lets the two requests make one increment, but one now has the constants that the other had.
         let is_inherited = |old: &Identity| {
-            let mut heirs = news.iter().filter(|it| it.request == old.request && it.target == old.target).peekable();
-            old.request != new.request
-                && old.can_equal(new)
-                && (old.has_constants || !new.has_constants)
-                && heirs.peek().is_some()
-                && !heirs.any(|it| it.can_equal(new) && (old.has_constants || !it.has_constants))
-                && !olds.iter().chain(&later).any(|it| it.request == new.request && it.can_equal(old))
+            let is_of_one_request = old.has_request_of(new);
+            let are_apart = !is_of_one_request || old.once.zip(new.once).is_some_and(|(was, now)| was != now);
+            are_apart && can_meet(old, new) && {
+                let has_owner = |it: &Identity, own: &Identity| {
+                    it.target == own.target && it.has_request_of(own) && (!is_of_one_request || it.once == own.once)
+                };
+                let [giver, taker] = [old, new].map(|own| Owner {
+                    before: olds.iter().filter(|it| has_owner(it, own)).collect(),
+                    after: news.iter().filter(|it| has_owner(it, own)).collect(),
+                });
+                is_taken_over((&giver, old), (&taker, new))
+                    && !later.iter().any(|it| has_owner(it, new) && it.can_equal(old))
+            }
         };
-        if others.clone().any(is_taken_for) || olds.iter().any(is_inherited) {
-            return Some(taken_for_another(new));
+        if others.clone().any(is_taken_for) {
+            let is_renumbered = |it: &Identity| it.step == new.step && it.kind != new.kind && it.has_type_of(new, true);
+            return Some(if olds.iter().any(is_renumbered) { renumbered(new) } else { taken_for_another(new) });
+        }
+        if olds.iter().any(is_inherited) {
+            return Some(inherited(new.written.span));
         }
         let is_parted_from = |old: &Identity| {
             let is_heir_and_peer = |it: &Identity| it.step == old.step && it.can_equal(new);
@@ -74,8 +90,22 @@ fn is_renamed(old: &Identity, new: &Identity, olds: &[Identity], news: &[Identit
         && olds.iter().filter(|it| it.is_stored_like(old)).all(is_heir)
 }
 
+pub const TAKEN: &str = "a new increment could be taken for a stored one";
+
+pub fn inherited(span: Span) -> Diagnostic {
+    Diagnostic::new(TAKEN, span, "this has the constants that another merge had")
+        .explain("What that merge has stored stays, so an increment with the same identity and amount would pass for its repeat.")
+        .hint("keep each constant where it was, and give a new merge one that the state has never had; or count in a new state")
+}
+
+fn renumbered(new: &Identity) -> Diagnostic {
+    Diagnostic::new(TAKEN, new.written.span, "the type of this identity gets another number")
+        .explain("A state with several types of identity stores each after the number of its type. This edit adds or removes a type, as retiring a request can, and then some values have the bytes of stored ones: a text that begins with a tab passes for the number 1.")
+        .hint("give a new `by` a type that the state has, and keep a merge of each type that it had, if only as `merge … if false`; or count in a new state")
+}
+
 fn taken_for_another(new: &Identity) -> Diagnostic {
-    Diagnostic::new("a new increment could be taken for a stored one", new.written.span, "this can have the bytes of another identity")
+    Diagnostic::new(TAKEN, new.written.span, "this can have the bytes of another identity")
         .explain("Identities are stored without names or types: only with the places of their variants, and of their type among the state's.")
         .hint("keep each type of identity that this state had, add variants last, and give a new `by` one of those types; or count in a new state")
 }
@@ -103,10 +133,11 @@ pub fn identities(program: &Program) -> Vec<Identity<'_>> {
     let mut all = Vec::new();
     for request in &program.requests {
         let scope = Scope::of(request);
-        for step in request.flow.all_steps() {
-            let Op::Merge(merge) = &step.op else { continue };
-            all.extend(Identity::of(program, Some(request), &scope, step.id, merge));
-        }
+        walk(&request.flow, &mut |step, way| {
+            let Op::Merge(merge) = &step.op else { return };
+            let once = once_on(way).map(|it| it.id);
+            all.extend(Identity::of(program, Some(request), &scope, step.id, merge).map(|it| Identity { once, ..it }));
+        });
     }
     all.extend(program.rules.iter().filter_map(|it| Identity::of(program, None, &Scope::default(), it.id, &it.merge)));
     all
@@ -115,14 +146,15 @@ pub fn identities(program: &Program) -> Vec<Identity<'_>> {
 impl<'a> Identity<'a> {
     fn of(
         program: &'a Program,
-        request: Option<&'a Request>,
+        declared: Option<&'a Request>,
         scope: &Scope,
         step: StepId,
         merge: &'a Merge,
     ) -> Option<Self> {
         let whole = merge.identity.as_ref()?;
         let (kind, written) = numbered(whole).map_or((None, whole), |(kind, written)| (Some(kind), written));
-        let [plain, stored] = [written, whole].map(|it| Bytes::of(program, scope, it));
+        let inlined = [written, whole].map(|it| inlined(program, scope, it));
+        let [plain, stored] = inlined.each_ref().map(|it| Bytes::of(program, scope, it));
         let is_constant = |it| {
             let kind = &scope.value(it).kind;
             matches!(
@@ -130,13 +162,15 @@ impl<'a> Identity<'a> {
                 ExprKind::Bool(_) | ExprKind::Int(_) | ExprKind::Text(_) | ExprKind::Variant(..) | ExprKind::Call(..)
             )
         };
-        let has_constants = scope.value(written).subexpressions().any(is_constant);
-        let request = request.map(|it| program.first_name_of_request(it));
+        let has_constants = scope.value(&inlined[0]).subexpressions().any(is_constant);
+        let request = declared.map(|it| program.first_name_of_request(it));
         Some(Identity {
             program,
             target: target_of(program, merge),
             step,
             request,
+            declared,
+            once: None,
             written,
             kind,
             has_constants,
@@ -150,9 +184,15 @@ impl<'a> Identity<'a> {
         self.target == other.target && self.stored.overlaps(&other.stored)
     }
 
-    /// Whether another request or a rule of some version can make this increment too.
+    /// Whether both are of rules, or of requests with one first name or one route.
+    fn has_request_of(&self, other: &Identity) -> bool {
+        self.request == other.request
+            || self.declared.zip(other.declared).is_some_and(|(own, other)| same_route(own, other))
+    }
+
+    /// Whether a merge that does not follow the same `once` can make this increment too.
     pub fn is_shared_with(&self, other: &Identity) -> bool {
-        self.request != other.request && self.is_stored_like(other) && self.can_equal(other)
+        (self.request, self.once) != (other.request, other.once) && self.is_stored_like(other) && self.can_equal(other)
     }
 
     fn is_stored_like(&self, other: &Identity) -> bool {

@@ -17,6 +17,8 @@ mod derived;
 mod effects;
 mod expiry;
 mod identities;
+mod inheritance;
+mod inlining;
 mod knowledge;
 mod lending;
 mod meaning;
@@ -126,20 +128,25 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     refusals_after(old, &[], new, terms)
 }
 
-/// The [`refusals`] of `new`, without the harm to stored facts that a version `between` the two has done already.
-pub fn refusals_after(old: &Edition, between: &[&Program], new: &Edition, terms: Terms) -> Vec<Diagnostic> {
+/// The [`refusals`] of `new`, without the harm to stored facts that a version `between` the two has done already, and without the
+/// hazards for repeats that the first of those has, which is served now.
+pub fn refusals_after(old: &Edition, between: &[Edition], new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     let mut errors = refusals::uncovered(old, new, terms.is_bygone);
     // The other tests take it that types have only grown.
     if errors.is_empty() {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
+        let later = Vec::from_iter(between.iter().map(|it| it.program));
         errors
-            .extend((!terms.is_bygone).then(|| stored::harms(old.program, between, new.program)).into_iter().flatten());
+            .extend((!terms.is_bygone).then(|| stored::harms(old.program, &later, new.program)).into_iter().flatten());
         errors.extend(onces::displaced(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(services::unsafe_answers(old, new).into_iter().filter(|_| !terms.is_bygone));
-        let mut hazards = repeats::hazards_since(old.program, &[], new.program, terms);
+        // The `old` version may have been rolled back, and then nobody has consented to what only it understands.
+        let served = between.first().filter(|it| obstacles(old, it).is_empty() && !order_matters(it, old));
+        let mut hazards =
+            repeats::hazards_since(old.program, served.map(|it| it.program).as_slice(), new.program, terms);
         hazards.retain(|hazard| errors.iter().all(|it| it.title != hazard.title));
         errors.extend(hazards);
         errors.extend(takeovers::of_present_versions(old, new).into_iter().filter(|_| !terms.is_bygone));

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use becalm_ir::{Expr, ExprKind, Merge, Op, Program};
 
 use crate::bytes::Scope;
+use crate::inlining::inlined;
 use crate::meaning::{Meanings, node, text};
 
 /// The digest of each place, with that of the computed value that is there.
@@ -26,10 +27,10 @@ impl Parts {
         meanings: &mut Meanings,
     ) -> Option<Parts> {
         let mut finder = Finder { program, scope, meanings, found: Places::new() };
-        finder.add(text("identity"), merge.identity.as_ref()?);
+        finder.add_inlined(text("identity"), merge.identity.as_ref()?);
         let in_identity = finder.found.clone();
         for (key, index) in [&merge.key.value].into_iter().chain(becalm_ir::entry_keys(&merge.path)).zip(0..) {
-            finder.add(node("key", [index]), key);
+            finder.add_inlined(node("key", [index]), key);
         }
         let Finder { meanings, found, .. } = finder;
         let places = |part: &Expr| {
@@ -74,6 +75,11 @@ struct Finder<'f, 'a, 'm> {
 impl Finder<'_, '_, '_> {
     /// `let`s that each use the one before twice would otherwise take exponential time.
     const MOST: usize = 1000;
+
+    fn add_inlined(&mut self, place: u64, expr: &Expr) {
+        self.found.extend(is_computed(expr).then(|| (place, self.meanings.expr(expr))));
+        self.add(place, &inlined(self.program, self.scope, expr));
+    }
 
     fn add(&mut self, place: u64, expr: &Expr) {
         if !is_computed(expr) || self.found.len() > Self::MOST {

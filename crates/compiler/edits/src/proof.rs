@@ -40,8 +40,20 @@ impl<'a> Versions<'a> {
 
     /// The identity of a step of the old version, and that of one of the new.
     pub fn identities_of(&self, steps: [StepId; 2]) -> Option<[&Identity<'a>; 2]> {
-        let [old, new] = [0, 1].map(|side| self.identities[side].iter().find(|it| it.step == steps[side]));
-        Some([old?, new?])
+        Some([self.identity(0, steps[0])?, self.identity(1, steps[1])?])
+    }
+
+    /// The `side` is 0 for the old version, and 1 for the new.
+    pub fn identity(&self, side: usize, step: StepId) -> Option<&Identity<'a>> {
+        self.identities[side].iter().find(|it| it.step == step)
+    }
+
+    /// Whether two workflows of one version can make the increment of this effect.
+    pub fn is_shared(&self, side: usize, effect: &Effect) -> bool {
+        effect.parts.as_ref().is_some_and(|parts| {
+            let own = self.identity(side, effect.step).expect("an increment has an identity");
+            !parts.has_all_of_its_once() || self.identities[side].iter().any(|it| own.is_shared_with(it))
+        })
     }
 
     /// What stands in the way of the proof, for a request with these effects.
@@ -66,7 +78,10 @@ impl Proof<'_, '_> {
     fn is_harmless(&self, old: &Effect, new: &Effect) -> bool {
         if self.after.has_once(old.once) && self.before.has_once(new.once) {
             // A repeat makes neither. But another workflow may have made the same increment.
-            return !self.is_changed(old, new) || self.is_of_one_workflow(old, new);
+            return match self.is_changed(old, new) {
+                true => self.is_of_one_workflow(old, new),
+                false => !self.can_count_both(old, new),
+            };
         }
         self.is_one_level(old, new) || self.is_never_seen_with(old, new)
     }
@@ -76,19 +91,30 @@ impl Proof<'_, '_> {
         old.target == new.target && self.after.lacks(old) && self.before.lacks(new)
     }
 
+    /// Whether two workflows that would make one increment under either version can make these two, which some version looks at.
+    fn can_count_both(&self, old: &Effect, new: &Effect) -> bool {
+        let also_makes = |version: &Effects, own: &Effect, other: &Effect| {
+            version.merges.iter().any(|it| it.is_like(other) && it.way.follows_from(&own.way))
+        };
+        old.is_counted
+            && new.is_counted
+            && !old.way.parts_from(&new.way)
+            && !also_makes(self.before, old, new)
+            && !also_makes(self.after, new, old)
+            && (old.target == new.target || self.are_seen_together(old, new))
+            && self.versions.is_shared(0, old)
+            && self.versions.is_shared(1, new)
+    }
+
     /// Whether no workflow, of either version, can make what another one makes with one of these.
     fn is_of_one_workflow(&self, old: &Effect, new: &Effect) -> bool {
         let (Some(was), Some(now)) = (&old.parts, &new.parts) else {
             return [old, new].iter().flat_map(|it| &it.parts).all(|it| it.has_all_of_its_once());
         };
         let [one, other] = self.versions.identities_of([old.step, new.step]).expect("an increment has an identity");
-        let is_shared = |own: &Identity, all: &[Identity]| all.iter().any(|it| own.is_shared_with(it));
-        let [olds, news] = &self.versions.identities;
-        was.has_all_of_its_once()
-            && now.has_all_of_its_once()
-            && (was.has_its_once_where(now) || !one.can_equal(other))
-            && !is_shared(one, olds)
-            && !is_shared(other, news)
+        (was.has_its_once_where(now) || !one.can_equal(other))
+            && !self.versions.is_shared(0, old)
+            && !self.versions.is_shared(1, new)
     }
 
     /// Whether both raise one place of a `Max`, a `Min` or a `Flag`, so that the greater stays.
@@ -99,12 +125,16 @@ impl Proof<'_, '_> {
 
     /// Whether one state takes the place of another, and no version looks at both.
     fn is_never_seen_with(&self, old: &Effect, new: &Effect) -> bool {
-        let is_used = |states: &BTreeSet<u64>, it: &Effect| it.state.is_some_and(|state| states.contains(&state));
         old.state.is_some()
             && new.state.is_some()
             && !self.has_rival(old, &self.news)
             && !self.has_rival(new, &self.olds)
-            && !self.versions.states_in_use.iter().any(|states| is_used(states, old) && is_used(states, new))
+            && !self.are_seen_together(old, new)
+    }
+
+    fn are_seen_together(&self, old: &Effect, new: &Effect) -> bool {
+        let is_used = |states: &BTreeSet<u64>, it: &Effect| it.state.is_some_and(|state| states.contains(&state));
+        self.versions.states_in_use.iter().any(|states| is_used(states, old) && is_used(states, new))
     }
 
     /// Whether the other version has an unmatched effect on the same target, which a repeat can meet.
@@ -126,6 +156,13 @@ impl Proof<'_, '_> {
     }
 
     fn other_way(&self, old: &Effect, new: &Effect) -> Diagnostic {
+        if self.after.has_once(old.once) && self.before.has_once(new.once) {
+            let label = "for the same request, the old version can make another increment";
+            let error = Diagnostic::new(COUNTED_TWICE, new.span, label).explain(
+                "Several workflows can make each of the two. So one before the edit and one after it could count one thing twice.",
+            );
+            return error.hint("count in a new state, and retire the old one");
+        }
         if old.target == new.target && !old.has_way_of(new) {
             let error = match new.way.guards.iter().find(|(guard, _)| !old.way.passed.contains(guard)) {
                 Some((_, &span)) => Diagnostic::new(ANOTHER_WAY, span, "this is not as it was")

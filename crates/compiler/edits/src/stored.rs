@@ -1,12 +1,13 @@
 //! What an edit does to the facts that are stored, though nobody repeats anything. So no consent waives these errors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{Program, Rule, StepId};
 use becalm_syntax::Diagnostic;
 
 use crate::effects::{Effect, Effects, effects};
-use crate::identities::misplaced;
+use crate::identities::{TAKEN, inherited, misplaced};
+use crate::inheritance::{Owner, can_meet, is_taken_over};
 use crate::meaning::Meanings;
 use crate::proof::Versions;
 use crate::requests::{Declared, Pair, compared};
@@ -26,21 +27,34 @@ pub fn harms(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnost
     errors
 }
 
-/// An error for each old step whose identity now has its parts in another order, as `[y, x]` has those of `[x, y]`.
+/// An error for each old step whose identity now has its parts in another order, as `[y, x]` has those of `[x, y]`, or has gone
+/// to another arm of its request.
 fn reordered(old: &Program, new: &Program) -> Vec<(StepId, Diagnostic)> {
     let (versions, mut errors) = (Versions::new(old, new), Vec::new());
     for (_, before, after) in compared(old, new, effects) {
+        let arm_of = |own: &Effect| {
+            let [before, after] = [(0, &before), (1, &after)].map(|(side, all)| {
+                let merges = all.merges.iter().filter(|it| it.target == own.target && it.has_way_of(own));
+                merges.filter_map(|it| versions.identity(side, it.step)).collect()
+            });
+            Owner { before, after }
+        };
         for (was, now) in before.merges.iter().flat_map(|was| after.merges.iter().map(move |now| (was, now))) {
             let Some((old_parts, parts)) = was.parts.as_ref().zip(now.parts.as_ref()) else { continue };
-            if after.lacks(was)
-                && before.lacks(now)
-                && parts.is_reordered(old_parts)
-                && versions.identities_of([was.step, now.step]).is_some_and(|[was, now]| was.can_equal(now))
-            {
-                let label = "the parts of this identity have changed places";
-                let error = Diagnostic::new("a new increment could be taken for a stored one", now.span, label)
+            let [one, other] = versions.identities_of([was.step, now.step]).expect("an increment has an identity");
+            if after.lacks(was) && before.lacks(now) && parts.is_reordered(old_parts) && one.can_equal(other) {
+                let error = Diagnostic::new(TAKEN, now.span, "the parts of this identity have changed places")
                     .explain("Identities are stored without names, so `[2, 1]` would now pass for what was `[1, 2]`.");
                 errors.push((was.step, error.hint("put them back in their order; or count in a new state")));
+            }
+            let are_apart = !was.way.follows_from(&now.way) && !now.way.follows_from(&was.way);
+            let is_of_one_workflow = was.once == now.once && old_parts.has_its_once_where(parts);
+            if are_apart
+                && !is_of_one_workflow
+                && can_meet(one, other)
+                && is_taken_over((&arm_of(was), one), (&arm_of(now), other))
+            {
+                errors.push((was.step, inherited(now.span)));
             }
         }
     }
@@ -85,7 +99,7 @@ fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
     if added.is_empty() {
         return Vec::new();
     }
-    let requests = with_new_rules(old, new);
+    let (requests, moved) = (with_new_rules(old, new), moved_merges(old, new));
     let mut errors = Vec::new();
     for (index, (stored, _)) in requests.iter().enumerate() {
         let added_rule = |it: &Effect| added.iter().find(|rule| it.rules.contains(&rule.id));
@@ -96,8 +110,11 @@ fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
         {
             let replaces_a_merge = |(other, (before, after)): (usize, &(Effects, Effects))| {
                 let is_own = other == index;
+                let (lost, has_fewer) = lost_merges(before, after, derived.target);
+                // Against the served version, a merge that has only changed counts too.
+                let has_changed = |it: &Effect| between.is_empty() && (is_own || it.is_counted && after.lacks(it));
                 (is_own || derived.level.is_none())
-                    && has_lost(before, after, derived.target, is_own && between.is_empty())
+                    && lost.iter().any(|it| (is_own || !moved.contains(&it.step)) && (has_fewer || has_changed(it)))
             };
             errors.extend(requests.iter().enumerate().any(replaces_a_merge).then(|| {
                 Diagnostic::new("what is stored could be counted twice", rule.span, "this new rule also runs on every stored key")
@@ -110,9 +127,8 @@ fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
     errors
 }
 
-/// Whether the new version of a request has lost a merge into a target, and no rule derives the facts of that. If `is_strict`, a
-/// merge that has only changed is lost too.
-fn has_lost(before: &Effects, after: &Effects, target: u64, is_strict: bool) -> bool {
+/// The merges into a target that the new version of a request lacks, and whose facts no rule derives. Also whether it has fewer.
+fn lost_merges<'e>(before: &'e Effects, after: &Effects, target: u64) -> (Vec<&'e Effect>, bool) {
     // The merges whose facts no rule derives too.
     fn direct(effects: &Effects, target: u64) -> Vec<&Effect> {
         let is_derived = |own: &Effect| effects.merges.iter().any(|it| !it.rules.is_empty() && it.is_like(own));
@@ -120,7 +136,24 @@ fn has_lost(before: &Effects, after: &Effects, target: u64, is_strict: bool) -> 
     }
     let (olds, news) = (direct(before, target), direct(after, target));
     let is_lost = |old: &&Effect| !after.merges.iter().any(|it| it.is_like(old) && it.way.follows_from(&old.way));
-    olds.iter().any(is_lost) && (is_strict || news.len() < olds.len())
+    (olds.iter().copied().filter(is_lost).collect(), news.len() < olds.len())
+}
+
+/// The old merges that some request now makes, and did not before, from parameters with the same names.
+fn moved_merges(old: &Program, new: &Program) -> BTreeSet<StepId> {
+    let [olds, news] = [old, new].map(|program| {
+        let mut meanings = Meanings::simplifying(program, old);
+        BTreeMap::from_iter(program.requests.iter().map(|request| {
+            meanings.request(request);
+            (program.first_name_of_request(request), effects(Declared { program, request }, &mut meanings))
+        }))
+    });
+    let gained = Vec::from_iter(news.iter().flat_map(|(name, now)| {
+        let was = olds.get(name);
+        now.merges.iter().filter(move |it| was.is_none_or(|was| was.lacks(it)))
+    }));
+    let has_moved = |old: &&Effect| gained.iter().any(|it| it.is_like(old) && it.way.follows_from(&old.way));
+    olds.values().flat_map(|it| &it.merges).filter(has_moved).map(|it| it.step).collect()
 }
 
 /// The effects of each old request, and those of the new one that takes its place, if any. Both have the rules of `new`.

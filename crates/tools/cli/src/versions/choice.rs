@@ -52,7 +52,7 @@ pub fn choose(
             allow_carrying(version, present)?;
             continue;
         }
-        let since = Vec::from_iter(served[..index].iter().map(|it| &it.program));
+        let since = Vec::from_iter(served[..index].iter().map(|it| it.to_emit().edition()));
         let [old, new] = [version, present].map(|it| it.to_emit().edition());
         let terms = Terms { accepts_repeats: terms.accepts_repeats || !is_new_edit, ..terms };
         reject_edit(version, present, &becalm_edits::refusals_after(&old, &since, &new, terms))?;

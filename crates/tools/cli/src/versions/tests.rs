@@ -376,3 +376,15 @@ fn a_text_that_is_built_again_in_its_folder_keeps_its_number() {
     build(other, &[FUND]);
     assert_eq!(build(FUND, &[other]), build(FUND, &[]));
 }
+
+#[test]
+fn an_edit_between_two_kept_versions_is_not_judged_again() {
+    let builds = |text: &str, kept: [&str; 2]| Folder::new().build_keeping(text, &kept, &Unknown::default()).is_ok();
+    let [first, second] = ["merge 1", "merge 2"].map(|it| FUND.to_owned() + &PLEDGE.replace("merge 1", it));
+    let with_function = |text: &str| format!("{text}fn one() -> Int = 1\n");
+    assert!(builds(&with_function(&second), [&second, &first]));
+    assert!(!builds(&with_function(&first), [&second, &first]));
+    // The wider version may have been rolled back, and then its repeats are still to come.
+    let narrow = first.replace("id: Int", "id: Int(1..9)");
+    assert!(!builds(&with_function(&narrow), [&narrow, &first]));
+}

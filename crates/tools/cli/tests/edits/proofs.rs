@@ -164,6 +164,52 @@ fn a_merge_after_a_once_changes_freely_only_if_no_other_workflow_can_make_it() {
 }
 
 #[test]
+fn a_test_after_a_once_may_not_choose_another_increment_that_several_workflows_make() {
+    let tiers = |by: &str, state: &str| {
+        format!(
+            "if cents > «100¦500» => merge 2 into {state}[fund] by {by} |> reply {{}}\n  |> merge 1 into raised[fund] by {by}"
+        )
+    };
+    let tries = edited(ONCE, ("once id", "once id, attempt"));
+    for state in ["raised", "till"] {
+        let said = |by| said(", attempt: Int", &format!("{tries} |> {}", tiers(by, state)), "");
+        assert!(said("id").contains("counted twice"), "{state}");
+        assert_eq!(said("{ id, attempt }"), "");
+    }
+    let steps = format!("{ONCE} |> {}", tiers("id", "raised"));
+    let other =
+        format!("request tell(fund: Text, id: Text, cents: Int) = POST \"/tell\"\ntell |> {steps} |> reply {{}}");
+    assert!(said("", &steps, &other).contains("counted twice"));
+    let both =
+        "if cents > «100¦500» => reply {}\n  |> merge 1 into raised[fund] by id |> merge 1 into till[fund] by id";
+    assert_eq!(said(", attempt: Int", &format!("{tries} |> {both}"), ""), "");
+    let same_tiers = tiers("id", "raised").replace("«100¦500»", "100");
+    assert_eq!(
+        said(", attempt: Int", &format!("{tries} |> if cents < «2¦3» => reply {{}}\n  |> {same_tiers}"), ""),
+        ""
+    );
+}
+
+#[test]
+fn two_onces_of_one_request_share_an_increment() {
+    let arm = |by: &str| format!("{ONCE} |> merge «¦2 * »cents into raised[fund] by \"{by}/{{id}}\"");
+    let said = |other| said(", web: Bool", &format!("if web => {} |> reply {{}}\n  |> {}", arm("a"), arm(other)), "");
+    assert!(said("a").contains("counted twice"));
+    assert_eq!(said("b"), "");
+}
+
+#[test]
+fn a_shared_increment_moves_only_to_a_counter_that_is_not_read_with_the_first() {
+    let said = |state: &str| {
+        let steps = format!("{ONCE} |> merge 1 into «raised¦{state}»[fund] by id");
+        let other = format!("request tell(fund: Text, id: Text) = POST \"/tell\"\ntell |> {steps} |> reply {{}}");
+        said("", &steps, &format!("{other}\nstate unread at Fund: Counter"))
+    };
+    assert!(said("till").contains("counted twice"));
+    assert_eq!(said("unread"), "");
+}
+
+#[test]
 fn a_flag_is_raised_directly_in_place_of_a_rule_only_if_that_copies() {
     let said = |[before, after]: [&str; 2], rule: &str| {
         let items = format!(

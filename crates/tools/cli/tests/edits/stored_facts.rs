@@ -84,6 +84,90 @@ fn the_parts_of_an_identity_keep_their_order() {
     }
 }
 
+fn on_channel(channel: &str) -> String {
+    format!("merge 1 into raised[fund] by {{ channel: {channel}, id }}")
+}
+
+#[test]
+fn no_arm_takes_over_the_constants_of_another() {
+    let text = |first: &str, each: &str, [web, app]: [&str; 2]| {
+        let [web, app] = [web, app].map(on_channel);
+        request("sell", "id: Int, web: Bool", &format!("{first}if web => {each}{web} |> reply {{}}\n |> {each}{app}"))
+    };
+    let once = format!("{ONCE} |> ");
+    for (first, each) in [("", &*once), ("once web, id at Fund[fund] |> ", ""), ("", "")] {
+        for channels in [["«1¦0»", "«2¦1»"], ["«1¦2»", "«2¦1»"]] {
+            assert!(said(&text(first, each, channels)).contains(TAKEN), "{first} {each} {channels:?}");
+        }
+        assert_eq!(said(&text(first, each, ["«1¦3»", "«2¦4»"])), "");
+    }
+    assert_eq!(said(&text(&once, "", ["«1¦2»", "«2¦1»"])), "", "each `id` has one workflow");
+    let other_test = text("", &once, ["«1¦0»", "«2¦1»"]).replace("if web", "if web«¦ and id > 0»");
+    assert!(said(&other_test).contains(TAKEN));
+    let [one, two] = ["1", "2"].map(on_channel);
+    assert_eq!(said(&request("sell", "id: Int", &format!("«{one} |> {two}¦{two} |> {one}»"))), "");
+}
+
+#[test]
+fn no_request_takes_over_the_constants_of_a_retired_one() {
+    let sale = |name, channel| request(name, "id: Int", &format!("{ONCE} |> {}", on_channel(channel)));
+    let text = |channel| format!("«{}¦retired request web\n»{}", sale("web", "1"), sale("app", channel));
+    assert!(said(&text("«2¦1»")).contains(TAKEN));
+    assert_eq!(said(&text("«2¦3»")), "");
+    let [first, served] = versions(&text("2"));
+    let [_, last] = versions(&text("1"));
+    assert!(is_refused_after([&first, &served, &last]) && !is_refused_after([&first, &last, &last]));
+}
+
+#[test]
+fn a_function_hides_no_constants_and_no_order_of_parts() {
+    let tag = "fn tag(channel: Int, id: Int) -> Text = \"{channel}/{id}\"\n";
+    let text = |web: &str, app: &str| {
+        let sale = |name, channel| counting(name, "id: Int", &format!("tag({channel}, id)"));
+        format!("{tag}{}{}", sale("web", web), sale("app", app))
+    };
+    assert!(said(&text("«1¦0»", "«2¦1»")).contains(TAKEN));
+    assert_eq!(said(&text("«1¦3»", "«2¦4»")), "");
+    for (items, by) in [
+        ("fn seat(a: Int, b: Int) -> Text = «\"{a}/{b}\"¦\"{b}/{a}\"»\n", "seat(id, n)"),
+        ("fn seat(a: Int, b: Int) -> Text = tag(«a, b¦b, a»)\n", "seat(id, n)"),
+        ("", "tag(«id, n¦n, id»)"),
+    ] {
+        assert!(
+            said(&format!("{tag}{items}{}", counting("sell", "id: Int, n: Int", by))).contains(TAKEN),
+            "{items}{by}"
+        );
+    }
+    assert_eq!(said(&(counting("sell", "id: Int, n: Int", "«\"{id}/{n}\"¦tag(id, n)»") + tag)), "");
+}
+
+#[test]
+fn a_merge_may_move_to_another_request_and_a_request_may_give_its_name_to_a_new_route() {
+    let [price, fee] = ["price", "fee"].map(|it| format!(" |> merge 1 into raised[fund] by \"{it}/{{id}}\""));
+    let moved = request("a", "id: Text", &format!("{ONCE}{price}«{fee}¦»"))
+        + &request("b", "id: Text", &format!("{ONCE}«¦{fee}»"));
+    assert_eq!(said(&moved), "");
+    let sale = |path: &str| request(path, "id: Text", &format!("merge 1 into raised[fund] by \"{path}/{{id}}\""));
+    let named = |path: &str, name: &str| {
+        sale(path)
+            .replace(&format!("request {path}"), &format!("request {name}"))
+            .replace(&format!("\n{path} |>"), &format!("\n{name} |>"))
+    };
+    assert_eq!(said(&format!("«{}¦{}{}»", named("v1", "sell"), named("v1", "sell_v1"), named("v2", "sell"))), "");
+}
+
+#[test]
+fn a_retired_request_leaves_its_type_of_identity_to_a_merge_that_is_never_made() {
+    let text = |kept: &str| {
+        let sale = request("sell", "id: Text", &format!("{ONCE} |> merge 1 into raised[fund] by id«¦{kept}»"));
+        format!("{sale}«{}¦retired request refund»", counting("refund", "id: Text", "{ refund: id }"))
+    };
+    let refusal = said(&text(""));
+    assert!(refusal.contains(TAKEN) && refusal.contains("`merge … if false`"), "{refusal}");
+    let [old, new] = versions(&format!("{HEAD}{}", text(" |> merge 1 into raised[fund] by { refund: id } if false")));
+    assert_eq!(refusals(&old, &new, Terms::default()), "");
+}
+
 #[test]
 fn an_increment_that_two_requests_make_keeps_its_bytes() {
     let cash = request("cash", "till: Int(0..9), n: Int(0..9)", "merge 1 into raised[fund] by { till, n }");
@@ -130,12 +214,40 @@ fn a_rule_in_place_of_a_merge_derives_the_very_facts_that_are_stored() {
 }
 
 #[test]
+fn a_rule_does_not_replace_the_merge_of_another_request_that_has_changed() {
+    let text = |steps: &str| request("note", GIFT, KEPT) + &format!("{steps}«¦{}»", rule("\"gift/{gift.id}\""));
+    let changed = request("pay", GIFT, &format!("{ONCE} |> «{COUNTED}¦merge 1 into raised[fund] by \"fee/{{id}}\"»"));
+    assert!(said(&text(&changed)).contains("what is stored could be counted twice"));
+    let moved = format!("«{}¦{}»", request("pay", GIFT, COUNTED), request("pay_again", GIFT, COUNTED));
+    assert_eq!(said(&text(&moved)), "");
+}
+
+#[test]
 fn a_rule_is_judged_against_a_merge_that_an_earlier_edit_has_removed() {
     let (first, second) = (request("give", GIFT, &format!("{KEPT} |> {COUNTED}")), request("give", GIFT, KEPT));
     let [same, other] = ["gift.id", "gift"].map(|by| second.clone() + &rule(by));
     assert!(is_refused_after([&first, &second, &other]));
     assert!(!is_refused_after([&first, &second, &same]));
     assert!(!is_refused_after([&first, &other, &other]), "the version that is served has that rule");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the rule is accepted")]
+fn a_rule_does_not_replace_a_merge_that_an_earlier_edit_has_changed() {
+    let text = |merge: &str| request("note", GIFT, KEPT) + &request("pay", GIFT, &format!("{ONCE} |> {merge}"));
+    let (first, second) = (text(COUNTED), text("merge 1 into raised[fund] by \"fee/{id}\""));
+    let third = second.clone() + &rule("\"gift/{gift.id}\"");
+    assert!(is_refused_after([&first, &second, &third]), "the rule is accepted");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "consent lets it through")]
+fn arithmetic_hides_no_constants() {
+    let text =
+        counting("web", "id: Int(0..99)", "10 * id + «1¦0»") + &counting("app", "id: Int(0..99)", "10 * id + «2¦1»");
+    assert!(said(&text).contains(TAKEN), "consent lets it through");
 }
 
 #[test]
