@@ -55,20 +55,24 @@ class Provider(http.server.ThreadingHTTPServer):
 
 
 class Rig:
-    def __init__(self, program, memory="128MiB", secrets=(), gateways=1, machines=3, options=""):
+    def __init__(self, program, memory="128MiB", secrets=(), gateways=1, machines=3, options="", layout="--separate"):
         """`options` are more words for `becalm cluster`, such as "--groups 3" or "--nodes cart=12". `secrets` are names, or names with values."""
         self.dir, self.provider, self.procs, self.gateways = tempfile.mkdtemp(prefix="becalm"), Provider(), {}, gateways
         self.build("v1", program)
         self.version = "v1"
         self.write("machines", "".join(f"{NET}.{m} zone-{m}\n" for m in range(1, machines + 1)))
-        flags = f" {options}".rstrip() + "".join(
-            f" --set {name}=http://127.0.0.1:{PORT + 90}" for name in re.findall(r"setting (\w+_url)", program)
+        flags = (
+            f" {layout}".rstrip()
+            + f" {options}".rstrip()
+            + "".join(
+                f" --set {name}=http://127.0.0.1:{PORT + 90}" for name in re.findall(r"setting (\w+_url)", program)
+            )
         )
         for name in secrets:
             self.write(name, secrets[name] if isinstance(secrets, dict) else f"the-{name}")
             flags += f" --set-file {name}={name}"
         self.must(
-            f"cluster v1/p.calm --machines machines --separate --nodes gateway={gateways} --memory {memory} --trust-network --first-port {PORT} --http-port {PORT + 80}{flags}"
+            f"cluster v1/p.calm --machines machines --nodes gateway={gateways} --memory {memory} --trust-network --first-port {PORT} --http-port {PORT + 80}{flags}"
         )
         self.nodes = re.findall(r'\[\[node\]\]\nname = "([^"]+)"', self.read("cluster.toml"))
 
