@@ -516,3 +516,102 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2400 | [One reply that shows a page whole excuses a request's other replies](2400-one-reply-excuses-the-others.md) | Fixed |
 | 2410 | [A deposed leader repeated an answer that its successor had erased](2410-deposed-leader-repeats-an-erased-answer.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |
+
+## Found since 0.6.0
+Most are from [two waves of independent tests](../testers-0.7.0.md).
+
+| | Bug | State |
+| --- | --- | --- |
+| 2500 | [A kill in a long merge leaves no replica that can start](2500-256-runs-ruin-the-store.md) | Fixed |
+| 2501 | [Checkpoints wait for the whole backlog of a long merge](2501-checkpoints-wait-for-the-backlog.md) | Fixed |
+| 2502 | [The reaper opens every table that a merge has replaced](2502-reaper-opens-every-table.md) | Fixed |
+| 2503 | [One `becalm show` stops two replicas](2503-show-stops-the-replicas.md) | Fixed |
+| 2504 | [A killed node's write could land after its successor's](2504-write-outlasts-its-process.md) | Fixed |
+| 2505 | [One EAGAIN of `io_submit` fails a sound disk](2505-eagain-fails-a-sound-disk.md) | Fixed |
+| 2506 | [An agent deletes the last readable copy](2506-agent-deletes-the-last-readable-copy.md) | Fixed |
+| 2507 | [A split deletes what a replica had set aside](2507-split-deletes-what-was-set-aside.md) | Fixed |
+| 2508 | [`up` never starts again after a kill in a split](2508-up-panics-after-a-kill-in-a-split.md) | Fixed |
+| 2509 | [`scale` waits for ever at a failed disk](2509-scale-waits-for-a-stuck-process.md) | Fixed |
+| 2510 | [A nearly full machine cannot be removed](2510-nearly-full-machine-cannot-be-removed.md) | Fixed |
+| 2511 | [Gateways stop before the balancer knows the new ones](2511-gateways-stop-too-soon.md) | Fixed |
+| 2512 | [A restored cluster splits onto the old cluster's ports](2512-restored-cluster-takes-old-ports.md) | Fixed, but not for a cluster that 0.6.0 restored |
+| 2513 | [Retired nodes make a small cluster wait for its hubs](2513-retired-nodes-count-as-peers.md) | Fixed |
+| 2514 | [`status --wait` waits for nodes that a merge has retired](2514-status-waits-for-retired-nodes.md) | Fixed |
+| 2515 | [Disks that become nearly full at a split's switch stop its shard](2515-low-disks-strand-a-split.md) | Fixed |
+| 2516 | [The reverted source of a move serves again](2516-reverted-source-serves-again.md) | Fixed |
+| 2517 | [A purge that runs out of room refuses writes for good](2517-purge-out-of-room-refuses-writes.md) | Fixed |
+| 2518 | [`scale` puts three of five replicas in one zone](2518-five-replicas-gather-in-one-zone.md) | Fixed |
+| 2519 | [Heirs listen on a machine's old address](2519-heirs-listen-on-an-old-address.md) | Fixed |
+| 2530 | [An enum in place of an identity's numbers lost increments](2530-enum-in-place-of-numbers.md) | Fixed |
+| 2531 | [A variant that moved inside a payload lost increments](2531-moved-inner-variant.md) | Fixed |
+| 2532 | [A rule in place of a merge doubled a total, with no request](2532-rule-in-place-of-a-merge.md) | Fixed |
+| 2533 | [An arm that moved to another state counted twice](2533-arm-moved-to-another-state.md) | Fixed |
+| 2534 | [A new request made two others count twice](2534-new-request-renumbers-a-shared-identity.md) | Fixed |
+| 2535 | [A webhook's new `Option` counted a delivery twice](2535-webhooks-new-field.md) | Fixed |
+| 2536 | [An enum in place of an `Option` was taken for no change](2536-enum-in-place-of-an-option.md) | Fixed |
+| 2537 | [Two parameters of the type `Option<{}>` were taken for one](2537-one-empty-option-for-another.md) | Fixed |
+| 2538 | [An edit behind `let … else` was not compared](2538-edit-behind-a-let-else.md) | Fixed |
+| 2539 | [A loop that a `let` hoisted was taken for another](2539-hoisted-loop.md) | Fixed |
+| 2540 | [An accepted edit could refuse a repeat after its effect](2540-repeat-refused-by-a-merge-or-its-absence.md) | Fixed |
+| 2541 | [An identity's parts or constants could move, so that a new increment was a stored one](2541-parts-of-an-identity-move.md) | Fixed |
+| 2542 | [Any rule stood in for a direct merge into a flag](2542-rule-stands-in-for-a-flag.md) | Fixed |
+| 2560 | [A routine GOAWAY froze carts](2560-routine-goaway-freezes-carts.md) | Fixed |
+| 2561 | [A planned handover stranded checkouts](2561-planned-handover-strands-checkouts.md) | Fixed |
+| 2562 | [A call that had only queued was in doubt](2562-queued-call-is-in-doubt.md) | Fixed |
+| 2563 | [A burst of calls expired unsent](2563-burst-of-calls-expires-unsent.md) | Fixed |
+| 2564 | [A trusted certificate could sign for any host](2564-trusted-leaf-speaks-for-any-host.md) | Fixed |
+| 2565 | [A slow clock accepted an expired certificate](2565-slow-clock-accepts-an-expired-certificate.md) | Fixed, unless a replica is away |
+| 2566 | [A wedged connection of HTTP/2 kept all calls](2566-wedged-connection-keeps-all-calls.md) | Fixed |
+| 2567 | [One reset ended all calls to a service of HTTP/2](2567-one-reset-ends-calls-over-http2.md) | Fixed |
+| 2568 | [One hung handshake held up all calls](2568-hung-handshake-holds-up-all-calls.md) | Fixed |
+| 2569 | [A proxy of SOCKS froze every cart](2569-socks-proxy-freezes-every-cart.md) | Fixed only under `up` |
+| 2570 | [An unmarked 402 hid a charge](2570-unmarked-402-hides-a-charge.md) | Fixed, but for a 2xx |
+| 2590 | [An attempt that had run was told 410](2590-attempt-that-ran-is-told-expired.md) | Fixed |
+| 2591 | [A gateway that was frozen with its clock gave workflows an old time](2591-frozen-gateway-gives-an-old-time.md) | Fixed in part |
+| 2592 | [A deleted counter sold its units again after a rollback](2592-deleted-counter-sells-again.md) | Fixed |
+| 2593 | [A change of leader hid the erased bytes in a journal](2593-restart-hides-erased-bytes-in-a-journal.md) | Fixed |
+| 2594 | [Frequent elections left erased answers in the store](2594-elections-leave-erased-answers.md) | Fixed |
+| 2595 | [A wait began only when its flag had been read](2595-wait-begins-when-its-flag-is-read.md) | Fixed |
+| 2596 | [Waits stood still under a replica that was catching up, and under short terms](2596-waits-stand-still.md) | Fixed |
+| 2597 | [Large orders after a split ended the list of workflows](2597-large-orders-end-the-list-of-workflows.md) | Fixed |
+| 2598 | [After a restore, a holder that had made a call released a seat that was sold](2598-paid-holder-releases-a-sold-seat.md) | Fixed, but for a holder of a seal |
+| 2599 | [After a restore, a booking that had been refused booked its seats](2599-refused-booking-books-itself.md) | Fixed |
+| 2600 | [`reconcile set` went on raising flags after `resume`](2600-flags-are-raised-after-resume.md) | Fixed, but for a batch in flight |
+| 2620 | [A second upgrade serves the abandoned folder](2620-second-upgrade.md) | Fixed |
+| 2621 | [An edit is not compiled after the clock goes back](2621-edit-is-not-compiled.md) | Fixed |
+| 2622 | [`resume` overlooks the waits of an earlier version](2622-resume-overlooks-waits.md) | Fixed |
+| 2623 | [`reconcile set` refuses the keys that `reconcile waits` lists](2623-reconcile-refuses-its-keys.md) | Fixed |
+| 2624 | [A forgotten request stores its time twice](2624-repeat-stores-twice.md) | Fixed |
+| 2625 | [`show` omits what a rollback serves](2625-show-omits.md) | Fixed |
+| 2626 | [A backup has the value of a private setting](2626-backup-has-a-setting.md) | Fixed |
+| 2627 | [`up` forgets a workflow that moves while it is listed](2627-up-forgets-a-workflow.md) | Fixed |
+| 2628 | [The manual's way to move a counter loses a held take](2628-moved-counter.md) | Fixed |
+| 2629 | [A build that cannot go out locks the old one out](2629-build-locks-the-old-one-out.md) | Fixed in part |
+| 2630 | [A restore asks for a secret that `up` refuses](2630-restore-asks-for-a-secret.md) | Fixed |
+| 2631 | [`up --watch` stops the cluster for an edit that cannot start](2631-watch-stops.md) | Fixed, but for a stub that fails |
+| 2632 | [`up` refuses a new service that has a stub](2632-new-service-with-a-stub.md) | Fixed |
+| 2633 | [`up` waits for ever at a mistyped seed](2633-up-waits-at-a-seed.md) | Fixed |
+| 2634 | [`up --dir` deletes a user's own `rust/src`](2634-up-deletes-rust-sources.md) | Fixed |
+| 2635 | [A rollback after `reconcile delete` strands paid requests](2635-rollback-after-a-delete.md) | Fixed in part |
+| 2636 | [A backup with no gateway restores the old version](2636-backup-with-no-gateway.md) | Fixed |
+| 2637 | [A forgotten decline is repeated with other fields](2637-declined-call-is-not-barred.md) | Fixed, in the manual |
+| 2638 | [The manual's way back to the old release serves nothing](2638-going-back-serves-nothing.md) | Fixed, in the manual |
+| 2660 | [A cursor showed the element after its page](2660-cursor-shows-the-next-element.md) | Fixed |
+| 2661 | [A page gave a cursor that no request could carry](2661-cursor-too-long-to-send.md) | Fixed |
+| 2662 | [Pages skipped or repeated an element across an edit](2662-pages-skip-across-an-edit.md) | Fixed |
+| 2663 | [The checker took a field for shown if it stood in a loop that may be empty](2663-loop-hides-a-paged-field.md) | Fixed |
+| 2664 | [Two parameters `from random` got the same id](2664-two-random-ids-are-the-same.md) | Fixed |
+| 2665 | [A racy read could decide a wait's length, before a merge into the same state](2665-length-of-a-wait-allows-check-then-act.md) | Fixed |
+| 2666 | [`becalm test` gave random ids in order, and did not name the marks that it cannot try](2666-tests-leave-out-ids-and-clocks.md) | Fixed |
+| 2667 | [`becalm check` took minutes on a program of 21 KB](2667-check-takes-minutes.md) | Fixed, but for its memory |
+| 2668 | [The tutorial's steps misled, and the archive's manual had 110 dead links](2668-tutorial-and-archive-mislead.md) | Fixed |
+| 2770 | [A reboot beside a dead machine stops a shard](2770-reboot-beside-a-dead-machine.md) | **Open** |
+| 2771 | [A bad card and a kill freeze a cart](2771-bad-card-and-a-kill-freeze-a-cart.md) | **Open** |
+| 2772 | [After a boot under load, a replica counts later the more it stores](2772-boot-under-load-takes-longer-with-more-data.md) | **Open** |
+| 2773 | [A returning replica loads all that has expired](2773-returning-replica-loads-all-that-has-expired.md) | **Open** |
+| 2774 | [A split refuses adds if a sync takes 20 ms](2774-split-refuses-adds-on-slow-disks.md) | **Open** |
+| 2775 | [Two seconds of stutter overload a healthy leader](2775-stutter-overloads-a-healthy-leader.md) | **Open** |
+| 2776 | [An unmarked setting in a product refuses a repeat](2776-setting-in-a-product-refuses-a-repeat.md) | **Open** |
+| 2777 | [After a forced recovery, a take hangs while `status` passes](2777-recovered-take-hangs.md) | **Open** |
+| 2778 | [An add that is acknowledged after a recovery can be missing from its order](2778-add-after-a-recovery-misses-its-order.md) | **Open** |
+| 2779 | [A gateway whose zone is cut off stays ready](2779-cut-off-gateway-stays-ready.md) | **Open** |
