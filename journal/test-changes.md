@@ -1784,3 +1784,30 @@ See [those](testers-splits-and-silence.md#what-was-fixed).
 | `a_set_of_any_type_has_the_same_cursors_…` | It expects the set's elements in the order of their values without `?` fields, and no longer in the set's own | That is the fix of [2662](bugs/2662-pages-skip-across-an-edit.md). It still demands one exact order, which it works out by itself |
 | `a_cursor_is_short_however_long_…`, `a_text_that_is_no_cursor_…` | Replaced by tests of alike neighbours, and of every changed character | Stricter. They named hexadecimal cursors |
 | The recipes | `…` stands for the rest of a cursor | A cursor now depends on the cluster's secret. The second command still uses the first one's |
+
+## With the other fixes of 0.7.0
+The reasons are their authors'.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| The agent's `leftovers` tests | Two assertions that demanded a deletion on a majority's word now demand that the data is kept, and deleted once all three replicas are sound. One test is renamed | They demanded [2506](bugs/2506-agent-deletes-the-last-readable-copy.md) |
+| The disk's `format.rs` | Its helper drops its log before it starts the disk | A start now waits for that file's lock ([2504](bugs/2504-write-outlasts-its-process.md)) |
+| The simulator's store | It shows the last checkpoint's deletions, so a seed's schedule can differ | It could not show [2503](bugs/2503-show-stops-the-replicas.md) |
+| `edits/same_bytes.rs` | Its two tests are replaced by [a fuzzer of chains of edits](proving-edits.md#the-fuzzer) | They had missed ten kinds of harm |
+| `edits/repeats.rs` | `bid + 1` in a `Max` now needs consent, and `bid / 2 + 1` takes its place among the safe edits. Three changes of an identity are now refused with any option | [2540](bugs/2540-repeat-refused-by-a-merge-or-its-absence.md) and [2541](bugs/2541-parts-of-an-identity-move.md) |
+| `after_a_goaway_…` | A later stream has not left, where it was in doubt | It demanded [2560](bugs/2560-routine-goaway-freezes-carts.md) |
+| `a_draining_leader_hands_over_…` | It expects three equal attempts, and not two | A handover now waits for a first attempt ([2561](bugs/2561-planned-handover-strands-checkouts.md)) |
+| `every_answer_but_a_success_…`, `a_later_answer_needs_a_word_…` | A 402 needs a mark, so the second test uses a 202 | The first demanded [2570](bugs/2570-unmarked-402-hides-a-charge.md) |
+| The fixtures' harness, and programs with a 402 | Old texts are built with `--served`, and `status` has `--despite-errors`. The edit, and the other programs, gain the mark | Those are the changelog's steps for 2570 |
+| The simulator's check of deadlines | A wait counts from its first read, even if that was never answered | [2595](bugs/2595-wait-begins-when-its-flag-is-read.md) |
+| `audits_of_keys.rs` | Its helper also cuts the time from an erasure's marker, to make an old one | [2593](bugs/2593-restart-hides-erased-bytes-in-a-journal.md) |
+| The checker's `queries.rs` | It also collects the errors that stop only new texts | The rule of pages is now one ([2663](bugs/2663-loop-hides-a-paged-field.md)) |
+| `a_file_as_people_save_it_…`, `a_bad_row_is_named_…` | A quoted cell keeps its CR, and a first row called `total` is rejected | They demanded [2675](bugs/2675-send-misread-cells.md) |
+| `over_http1_the_last_event_…`, and the reader in `verify/examples/trials.py` | They expect chunks | [2707](bugs/2707-live-read-stalls-in-requests.md) |
+| `a_client_that_leaves_is_reported_…`, `a_reload_that_closely_follows_…` | Streams no longer count in a balancer's limit, and there are twice the backends | [2709](bugs/2709-live-reads-upset-haproxy.md) |
+| The live reads of `live.rs` and `trials.rs` | A 503 may be a first event, and not a status | [2708](bugs/2708-passing-failure-ends-a-live-read.md) |
+| `faults/haproxy.rs` | It follows the new `timeout check` | [2710](bugs/2710-haproxy-misjudges-gateways.md) |
+| `a_service_that_takes_no_connections_…` | **It failed, and was changed.** Its calls have 200 s, and not 100, and each must be heard within 60 s of the service's return | Its outage was counted in ticks, and a slightly longer one fails without the change too ([2740](bugs/2740-a-backlog-keeps-its-entries-long.md#test)) |
+| `the_replicas_of_a_large_value_…` | It is no longer expected to fail, and runs five times as long | 2740 |
+
+**No independent verdict on these changes, or on those of the section before, is recorded yet.**
