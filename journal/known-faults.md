@@ -200,7 +200,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K155 | A store of over a thousand times `memory` outgrows its share for the index. | Open | It is among the known issues, with an expected failure. |
 | K156 | Removal markers grow for ever, which the brief names as a failure. Each key, seal and answer leaves 22 to 25 bytes. The soak gained 23.5 bytes a request, of which 9.9 stay. The aim is 9. | Open | No fix was tried. `keys_that_have_expired_take_no_room` is expected to fail. |
 | K157 | Memory grew by 11%, 13% and 3.9% in the second halves of three soaks. It should be level. The cause is unknown. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K158 | Nodes pass their `memory`. Leaders of 16 MiB took 67 and 74 MiB, and one node 113. Nodes of 512 MiB took 538 and 542. | Open | No fix was tried. `the_replicas_of_a_large_value_…` shows one cause, and is expected to fail. A log that hangs did not take a replica's unsynced batches past twice its budget. |
+| K158 | Nodes pass their `memory`. Leaders of 16 MiB took 67 and 74 MiB, and one node 113. Nodes of 512 MiB took 538 and 542. | Open | No fix was tried. `the_replicas_of_a_large_value_…` showed one cause, and passes since [2740](bugs/2740-a-backlog-keeps-its-entries-long.md). A log that hangs did not take a replica's unsynced batches past twice its budget. |
 | K159 | A node needs about five copies of its largest key, and nothing bounds a key with no `limit`. One client can so exhaust all of a shard's replicas. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K160 | These are outside the account of memory: the kernel's socket buffers, queues for links, subscriptions, the names of stalled keys, and two long answers. A client that reads nothing holds some MB for each connection. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K161 | These also grow for ever: the identities of restocks, the layout and each node's tables with every recut, barred requests, and reservations. About 30 markers of condemned keys were left after a soak. | Open | No fix was tried. The last three of `remains.rs` are expected to fail. None shows the reservations. |

@@ -1809,5 +1809,13 @@ The reasons are their authors'.
 | `faults/haproxy.rs` | It follows the new `timeout check` | [2710](bugs/2710-haproxy-misjudges-gateways.md) |
 | `a_service_that_takes_no_connections_…` | **It failed, and was changed.** Its calls have 200 s, and not 100, and each must be heard within 60 s of the service's return | Its outage was counted in ticks, and a slightly longer one fails without the change too ([2740](bugs/2740-a-backlog-keeps-its-entries-long.md#test)) |
 | `the_replicas_of_a_large_value_…` | It is no longer expected to fail, and runs five times as long | 2740 |
+| `a_surge_of_impatient_clients_…`, which is expected to fail | It goes on to further seeds | Since 2740 its three no longer show [153](bugs/153-latency-after-a-surge.md), at which nothing was aimed |
 
-**No independent verdict on these changes, or on those of the section before, is recorded yet.**
+Testers who wrote none of these changes, or of those in the section before, gave these verdicts. **A change that they do not name has had none.**
+
+| Test | Verdict |
+| --- | --- |
+| `edits/repeats.rs` | As strict or stricter. That `bid + 1` needs consent is a declared cost |
+| `edits/same_bytes.rs` | Much broader, but **not as strict** in one respect. The old tests demanded equal statuses for the same bytes. The new one looks at a status only if the first try left something that the repeat does not |
+| `queries.rs` | As strict for new texts |
+| `emitted/pages.rs`, `round_trips.rs`, the recipes | Stricter; as strict, with the new order; and as strict as a secret allows |

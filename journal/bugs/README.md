@@ -605,6 +605,34 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2666 | [`becalm test` gave random ids in order, and did not name the marks that it cannot try](2666-tests-leave-out-ids-and-clocks.md) | Fixed |
 | 2667 | [`becalm check` took minutes on a program of 21 KB](2667-check-takes-minutes.md) | Fixed, but for its memory |
 | 2668 | [The tutorial's steps misled, and the archive's manual had 110 dead links](2668-tutorial-and-archive-mislead.md) | Fixed |
+| 2670 | [`send` stored a key's older row over its newer one](2670-send-reordered-the-rows-of-a-key.md) | Fixed |
+| 2671 | [A row overtook a reject of its key, or a fold after an early answer](2671-send-let-a-row-overtake-a-reject-or-a-late-fold.md) | Fixed |
+| 2672 | [`send` rejected a row that was paid](2672-send-rejected-a-row-that-was-paid.md) | Fixed |
+| 2673 | [`send` repeated a program's own 429 for ever, and one key's rows held up all others](2673-send-repeated-a-stored-429.md) | Fixed |
+| 2674 | [A corrected reject did not mean what its row had](2674-send-garbled-its-rejects.md) | Fixed |
+| 2675 | [`send` stored a database's `NULL`, a report's total, and texts that it had changed](2675-send-misread-cells.md) | Fixed |
+| 2676 | [`send` dropped an optional field of JSON, and took the last of two](2676-send-misread-fields-of-json.md) | Fixed |
+| 2677 | [A backfill counted a key before its seal, and again after it](2677-a-backfill-counted-a-seal-that-might-yet-come.md) | Fixed |
+| 2700 | [HAProxy said of a request that ran that nothing was done](2700-haproxy-refuses-a-stream-that-ran.md) | Fixed |
+| 2701 | [One secret opened two webhooks](2701-one-secret-opens-two-webhooks.md) | Reported, and otherwise **open** |
+| 2702 | [A signed delivery of over 64 KiB was lost](2702-large-delivery-is-lost.md) | Fixed |
+| 2703 | [The start of a secret, and a comment, were secrets](2703-half-written-secret-counts.md) | Fixed in part |
+| 2704 | [The manual's client gave up behind the manual's HAProxy](2704-manuals-client-fails-behind-haproxy.md) | Fixed |
+| 2705 | [Live reads took every session of TLS](2705-live-reads-lock-out-https.md) | Fixed |
+| 2706 | [A live read kept a client that took nothing](2706-live-read-keeps-a-client-that-takes-nothing.md) | Fixed |
+| 2707 | [Python's `requests` showed no event](2707-live-read-stalls-in-requests.md) | Fixed |
+| 2708 | [A failure that would pass ended live reads](2708-passing-failure-ends-a-live-read.md) | Fixed |
+| 2709 | [Live reads upset HAProxy's counts and its reloads](2709-live-reads-upset-haproxy.md) | Fixed |
+| 2710 | [HAProxy retried only at draining gateways, and took busy ones for dead](2710-haproxy-misjudges-gateways.md) | Fixed in part |
+| 2711 | [A live read showed the body of a 204](2711-live-read-shows-the-body-of-a-204.md) | Fixed |
+| 2712 | [Six live reads hang a browser behind HAProxy](2712-six-live-reads-hang-a-browser.md) | **Open** |
+| 2713 | [The watchers of a large key hear of its change late](2713-watchers-of-a-large-key-hear-late.md) | **Open** |
+| 2740 | [Checkouts stayed collapsed after two slow seconds](2740-a-backlog-keeps-its-entries-long.md) | Fixed |
+| 2741 | [Adds got 504 while a shard's replicas were cut from each other](2741-a-silent-coordinator-lengthens-the-timeout.md) | Fixed |
+| 2742 | [Leaders swapped when every disk was slow](2742-equally-slow-disks-swap-their-groups.md) | Fixed |
+| 2743 | [A leader whose reads hung kept the lead](2743-a-leader-whose-reads-hang-keeps-the-lead.md) | Fixed |
+| 2744 | [Workflows, rules and repairs went on filling a nearly full disk](2744-writes-go-on-filling-a-nearly-full-disk.md) | Fixed |
+| 2745 | [The cache took quadratic time in a partition that was filled in order](2745-the-cache-is-quadratic-in-a-partition-filled-in-order.md) | Fixed |
 | 2770 | [A reboot beside a dead machine stops a shard](2770-reboot-beside-a-dead-machine.md) | **Open** |
 | 2771 | [A bad card and a kill freeze a cart](2771-bad-card-and-a-kill-freeze-a-cart.md) | **Open** |
 | 2772 | [After a boot under load, a replica counts later the more it stores](2772-boot-under-load-takes-longer-with-more-data.md) | **Open** |
