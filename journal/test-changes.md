@@ -1819,3 +1819,10 @@ Testers who wrote none of these changes, or of those in the section before, gave
 | `edits/same_bytes.rs` | Much broader, but **not as strict** in one respect. The old tests demanded equal statuses for the same bytes. The new one looks at a status only if the first try left something that the repeat does not |
 | `queries.rs` | As strict for new texts |
 | `emitted/pages.rs`, `round_trips.rs`, the recipes | Stricter; as strict, with the new order; and as strict as a secret allows |
+| `a_draining_leader_hands_over_…` | As strict for retries. The quick handover beside a first attempt was given up by design |
+| The simulator's check of deadlines | Looser, as the new promise needs, and sound: the overdue read must still have ended before the wait was late |
+| The simulator's service | Stricter, but the draws of every seed have moved. It demands no doubt only under one leader, so never across a handover |
+| `after_a_goaway_…`; the checker's `services.rs` | Inverted by the fix, and as exact; stricter |
+| `audits_of_keys.rs`, `certificates.rs`, and the scripted tests' helpers | As strict |
+| `planted.rs` | The two bugs that it skips are new, and have a stricter test of their own |
+| The fixtures' harness | **Slightly weaker.** `--served` and `--despite-errors` are always given, so any other new error in a fixture's program passes too |

@@ -20,6 +20,16 @@ Providers, S3 and webhooks' senders were mocks. The host was shared, with a load
 
 Nine of the first wave's 99 are duplicates. The project's own check had found no wrong answer on the same code. It sends about 600 requests a second, to small stores.
 
+## Tests of the fixes
+Four more testers then read the fixes, as of e101620d, and tried to break them. **The fixes of `send`, of the edge and of the limits (2670 to 2745) came later, and had no such tester.** Their verdicts on changed tests are in [test-changes.md](test-changes.md#with-the-other-fixes-of-070).
+
+| Part | New bugs of the fixes | Cases that the fixes had left | What held |
+| --- | --- | --- | --- |
+| Edits, pages and the checker | Four: harmless texts and edits were refused | Three, which lost or doubled increments | Pages on a cluster that 0.6.0 had filled. A trivial edit of each of its programs |
+| The store and the agents | [2780](../journal/bugs/2780-failed-copy-costs-a-healthy-replica.md), [2781](../journal/bugs/2781-going-back-leaves-a-withdrawn-anchor.md), [2782](../journal/bugs/2782-kept-folder-in-a-mount-point-hides-erased-bytes.md) | [2783](../journal/bugs/2783-move-onto-a-mount-point.md) | 43 kills under load, erasures and backups. A backup of 0.6.0 with 256 runs opened, though no note was read back |
+| Calls and times | [2784](../journal/bugs/2784-handover-holds-back-all-calls.md) | None | None of 1,200 charged checkouts was declined, through drains, kills and pauses. None of 4,849 timers ended early, through 135 faults |
+| The operator's tools | [2787](../journal/bugs/2787-export-needs-the-workflows-shard.md), [2788](../journal/bugs/2788-resume-names-the-wrong-once.md), [2789](../journal/bugs/2789-going-back-under-up.md) | [2785](../journal/bugs/2785-forgotten-request-takes-another-arm.md), [2786](../journal/bugs/2786-backup-still-has-private-settings.md) | The upgrade from 0.6.0, on machines and under `up`, with calls and waits in flight. Counts of workflows through splits and merges |
+
 ## Verdicts on old suspicions
 These had only been read, and never run. The K numbers are those of the testers' list, and not of [known-faults.md](known-faults.md).
 

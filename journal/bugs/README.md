@@ -643,3 +643,13 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2777 | [After a forced recovery, a take hangs while `status` passes](2777-recovered-take-hangs.md) | **Open** |
 | 2778 | [An add that is acknowledged after a recovery can be missing from its order](2778-add-after-a-recovery-misses-its-order.md) | **Open** |
 | 2779 | [A gateway whose zone is cut off stays ready](2779-cut-off-gateway-stays-ready.md) | **Open** |
+| 2780 | [A copy that fails for another's fault costs a healthy replica](2780-failed-copy-costs-a-healthy-replica.md) | **Open** |
+| 2781 | [Going back to a machine leaves a withdrawn anchor for good](2781-going-back-leaves-a-withdrawn-anchor.md) | **Open** |
+| 2782 | [A folder that is kept within a mount point hides erased bytes](2782-kept-folder-in-a-mount-point-hides-erased-bytes.md) | **Open** |
+| 2783 | [A move onto a mount point leaves the replica down](2783-move-onto-a-mount-point.md) | **Open** |
+| 2784 | [A handover holds back all of a group's calls for seconds](2784-handover-holds-back-all-calls.md) | **Open** |
+| 2785 | [A forgotten request takes another arm, and `resume` asks for no bar](2785-forgotten-request-takes-another-arm.md) | **Open** |
+| 2786 | [A backup can still have a private setting](2786-backup-still-has-private-settings.md) | **Open** |
+| 2787 | [An export needs the workflows' shard, and a backfill waits for idle workflows](2787-export-needs-the-workflows-shard.md) | **Open** |
+| 2788 | [`reconcile list` names the wrong `once`](2788-resume-names-the-wrong-once.md) | **Open** |
+| 2789 | [The manual's way back does not work under `up`](2789-going-back-under-up.md) | **Open** |

@@ -110,7 +110,7 @@ class Fleet:
         self.root = pathlib.Path(tempfile.mkdtemp(prefix="becalm"))
         self.op = self.root / "op"
         self.op.mkdir()
-        self.agents, self.commands, self.machines = {}, [], set()
+        self.agents, self.commands, self.machines, self.zones = {}, [], set(), 3
 
     def home(self, m):
         return self.root / f"m{m}"
@@ -168,7 +168,7 @@ class Fleet:
         """Machines N and N+3 share a zone. Gives the words for `scale`."""
 
         def line(m):
-            return f"{NET}.{m} zone-{(m - 1) % 3 + 1}" + " spare" * (m in spares) + "\n"
+            return f"{NET}.{m} zone-{(m - 1) % self.zones + 1}" + " spare" * (m in spares) + "\n"
 
         (self.op / "machines").write_text("".join(map(line, [*serving, *spares])))
         return "--machines", "machines"
