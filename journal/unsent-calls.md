@@ -14,7 +14,7 @@ A refusal that a service does not save settles a call only if no earlier attempt
 5. No workflow from before a restore or a forced recovery has an unsent call, nor has the possible repeat of one.
 6. An unsent call may be given a new start.
 
-Before it hands over, the leader holds back unsent calls, and waits for the attempts in flight that are in no doubt. That only makes doubt rarer. Safety does not rest on it.
+Before it hands over, the leader holds back unsent calls, and waits for the attempts in flight that are in no doubt. It holds them back [for at most 3 s at a time](bugs/2784-handover-holds-back-all-calls.md). That only makes doubt rarer. Safety does not rest on it.
 
 ## Attacks on paper
 | Attack | What happens |

@@ -113,7 +113,7 @@ impl Member {
 
     fn hand_over_if_due(&mut self, NodeParts { env, disk, caller }: NodeParts, lifecycle: &Lifecycle) {
         let due = self.group.take_due_handover(|| self.leader.as_ref()?.oldest_open_attempt(env));
-        self.leader.iter_mut().for_each(|leader| leader.hold_back_calls(self.group.is_waiting_for_calls()));
+        self.leader.iter_mut().for_each(|leader| leader.hold_back_calls(self.group.holds_back_calls()));
         let Some(due) = due else { return };
         if let Some(leader) = self.leader.take() {
             let term = leader.term;

@@ -138,7 +138,7 @@ fn a_leader_that_drains_logs_the_answers_in_flight_and_leaves_new_calls_to_its_s
     cluster.input(leader, Input::Drain);
     cluster.wait(SECOND);
     cluster.send("buy k2 1");
-    cluster.wait(2 * SECOND);
+    cluster.wait(1800 * MILLISECOND);
     assert!(cluster.calls.len() == 1 && !cluster.is_drained(leader));
     cluster.answer_calls_with(b"refused");
     cluster.run_until(|it| it.is_drained(leader));
@@ -146,6 +146,41 @@ fn a_leader_that_drains_logs_the_answers_in_flight_and_leaves_new_calls_to_its_s
     assert_eq!(cluster.answer(first), "sealed ");
     assert!(!is_in_doubt(&mut cluster));
     assert_eq!(cluster.calls.len(), 2);
+}
+
+#[test]
+fn a_leader_that_drains_beside_a_slow_call_holds_back_no_other_for_long() {
+    let mut cluster = new_cluster();
+    let leader = cluster.leader(FLOWS);
+    cluster.send("buy k 1");
+    cluster.run_until(|it| !it.hanging.is_empty());
+    cluster.input(leader, Input::Drain);
+    let mut served = 0;
+    while !cluster.is_drained(leader) {
+        let began = cluster.now;
+        assert_eq!(cluster.ask(&format!("buy j{served} 1")), "sealed ");
+        assert!(cluster.now < began + 4 * SECOND, "a call was held back for {} µs", cluster.now - began);
+        cluster.wait(SECOND / 2);
+        served += 1;
+    }
+    assert!(served > 5);
+}
+
+#[test]
+fn calls_are_not_held_back_for_a_successor_that_has_gone() {
+    let mut cluster = Cluster::with_groups(3);
+    (0..30).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+    cluster.wait(5 * SECOND);
+    cluster.kill(FLOWS[0]);
+    cluster.wait(5 * SECOND);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    cluster.start(FLOWS[0]);
+    (0..10).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+    cluster.wait(1500 * MILLISECOND);
+    cluster.kill(FLOWS[0]);
+    let began = cluster.now;
+    (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("buy j{n} 1")), "sealed "));
+    assert!(cluster.now < began + 2 * SECOND, "{} µs", cluster.now - began);
 }
 
 #[test]
