@@ -46,6 +46,11 @@ and some rolled back, and judges each as `upgrade` does. Its oracle, `harms.rs`,
 The last row had 93,000 seeds from 1,000,000. Of its accepted edits, 230,124 followed another, 109,092 had a read and 78,680 a call.
 The judge accepts about as many random edits as before: 29% against 29%. An edit takes about 6 ms in the dev profile.
 
+The oracle has since gained three checks. Two take a pair of workflows, one on each side of the edit: they may not count twice what both versions count once, or the reverse.
+The third demands, as the fuzzer of 0.6.0 did, that no version refuses a request which the other takes to an effect that both have. It still lets the statuses differ after all effects.
+With them and the fixes of 2543 to 2547, 5,400 seeds had 48,152 edits judged, 13,567 accepted with no option and 4,836 with consent. One was harmful, and is [open](bugs/2545-shared-increment-after-a-once.md).
+The oracle compares two workflows only within one counter, and not across an edit that had consent.
+
 ## Wrong guesses
 - That different types seldom share bytes. `("\x07", -256)` as a text and a number is also `(-256, "\x07")`, and `none` is `""`. We thought of allowing what takes a control character, but ids come from clients, and the refusal has a way out.
 - That a rule over a flag could stand in for any merge into its place (2542).

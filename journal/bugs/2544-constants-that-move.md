@@ -10,4 +10,4 @@
 
 **Test.** `no_arm_takes_over_the_constants_of_another` and `no_request_takes_over_the_constants_of_a_retired_one`. They were not run without the fix; the tester's script was.
 
-**Left.** Arms with no `once` of their own are known by their tests. If such a test changes in the same edit, consent to repeats is enough.
+**Left.** Arms with no `once` of their own are known by their tests. If such a test changes in the same edit, consent to repeats is enough. `arms_keep_their_constants_while_their_test_changes` shows that, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `a_test_after_a_once_may_not_choose_another_increment_that_several_workflows_make`, `two_onces_of_one_request_share_an_increment` and `a_shared_increment_moves_only_to_a_counter_that_is_not_read_with_the_first`. They were not run without the fix; the tester's script was.
 
 **Wrong guess.** The first form lacked the exception for an unchanged test, and refused a new `wait` before two arms. The test of generated programs showed that.
+
+**Left.** An element of a set may still change after a `once`, as the manual says. If two workflows make it, the set gets both forms, and a rule counts both. The fuzzer found that at seed 300381, and `an_element_that_several_workflows_make_and_a_rule_counts_does_not_change` is expected to fail. A fix needs what `parts.rs` knows of identities for elements too. Without that, every such edit of a watched set would need consent.

@@ -141,11 +141,13 @@ fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Te
     let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
     for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built) {
         let (old, new) = (&version.program, &present.program);
-        reject_edit(version, present, &becalm_edits::harms_to_stored_facts(old, &since, new))?;
         if *fate == Fate::RolledBack {
+            // This comes first, since the other tests take it that types have only grown.
             allow_edit(version, present, Terms { is_at_once: true, is_bygone: true, accepts_expiry: true, ..terms })?;
             reject_edit(version, present, becalm_edits::lowered_budget(old, new).as_slice())?;
-        } else {
+        }
+        reject_edit(version, present, &becalm_edits::harms_to_stored_facts(old, &since, new))?;
+        if *fate == Fate::Replaced {
             reject_edit(version, present, &becalm_edits::repeats(old, &since[..1], new, terms))?;
         }
         since.push(old);

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_interpret::{Action, Context, Event, Fact, Facts, HttpRequest, Leaf, Next, Outcome, Place, Value, derive};
-use becalm_ir::{Lattice, Merge, Op, Program, Request, Segment, StateKind, Type};
+use becalm_ir::{Lattice, Merge, Op, Program, Request, Segment, StateKind, StepId, Type};
 use becalm_operate::key;
 use fastrand::Rng;
 use serde_json::{Value as Json, json};
@@ -30,6 +30,12 @@ enum Done {
     Step(String),
 }
 
+impl Done {
+    fn state(&self) -> Option<&str> {
+        if let Done::Fact { state, .. } = self { Some(state) } else { None }
+    }
+}
+
 /// A state, a key and a fact.
 type Merged = (usize, Value, Fact);
 
@@ -41,6 +47,7 @@ struct Attempt {
     /// What the identity of each increment means, by its state and its bytes.
     identities: BTreeMap<(usize, Vec<u8>), Json>,
     status: u16,
+    first_effect: Option<StepId>,
 }
 
 const REQUESTS: usize = 12;
@@ -52,6 +59,7 @@ pub fn lifetime(text: &str) -> u32 {
 pub fn between(old: &Program, new: &Program, may_repeat: bool, is_served: bool) -> Option<Harm> {
     let (rng, mut identities) = (&mut Rng::with_seed(1), [BTreeMap::new(), BTreeMap::new()]);
     let harm = |kind, detail: String| Some(Harm { kind, detail });
+    let mut tries = Vec::new();
     for _ in 0..REQUESTS {
         let (target, body, fields) = request(old, new, rng);
         let attempts = [old, new].map(|program| {
@@ -64,6 +72,7 @@ pub fn between(old: &Program, new: &Program, may_repeat: bool, is_served: bool) 
         let [[first, old_echo, _], [second, new_echo, _]] = &attempts;
         let found = is_served.then(|| derived_again((old, first), (new, second))).flatten();
         let found = found.or_else(|| may_repeat.then(|| repeated(new, first, second)).flatten());
+        tries.extend(may_repeat.then(|| [first, second].map(|it| (it.status, it.first_effect))));
         let shares =
             |one: &Attempt, other: &Attempt| one.increments().any(|it| other.increments().any(|other| it == other));
         let is_parted = shares(first, old_echo)
@@ -71,6 +80,11 @@ pub fn between(old: &Program, new: &Program, may_repeat: bool, is_served: bool) 
             && !shares(first, new_echo)
             && first.is_edited_only_in_bytes(second);
         let found = found.or_else(|| harm("two requests count one thing twice", String::new()).filter(|_| is_parted));
+        let found = found.or_else(|| {
+            let siblings = [old, new].map(|program| attempt(program, &target, &with_another_kind(&body)));
+            let mut others = [siblings.each_ref(), [old_echo, new_echo]].into_iter().filter(|_| may_repeat);
+            others.find_map(|other| between_workflows(new, [first, second], other))
+        });
         if let Some(Harm { kind, detail }) = found {
             return harm(kind, format!("{target} {body}\n{detail}"));
         }
@@ -78,18 +92,66 @@ pub fn between(old: &Program, new: &Program, may_repeat: bool, is_served: bool) 
     let [olds, news] = &identities;
     match news.iter().find(|(bytes, meaning)| olds.get(*bytes).is_some_and(|was| was != *meaning)) {
         Some((bytes, meaning)) => harm("an increment is taken for another", format!("{} and {meaning}", olds[bytes])),
-        None => misread(old, new, rng).and_then(|detail| harm("a stored value is misread", detail)),
+        None => other_status(&tries).or_else(|| harm("a stored value is misread", misread(old, new, rng)?)),
     }
+}
+
+/// Neither version may refuse a request, with no effect, which the other takes to a step that both have. A step that one of
+/// them never comes to is as good as added or removed.
+fn other_status(tries: &[[(u16, Option<StepId>); 2]]) -> Option<Harm> {
+    let is_refused_by = |side: usize, both: &[(u16, Option<StepId>); 2]| {
+        let ((status, own), (other_status, step)) = (both[side], both[1 - side]);
+        ![200, 404, other_status].contains(&status)
+            && own.is_none()
+            && step.is_some()
+            && tries.iter().any(|it| it.map(|it| it.1) == [step; 2])
+    };
+    let both = tries.iter().find(|both| is_refused_by(0, both) || is_refused_by(1, both))?;
+    Some(Harm { kind: "only one version refuses a request", detail: format!("{both:?}") })
+}
+
+/// The same body with its fields `e` and `f` exchanged, which a `once id, e` takes for another request.
+fn with_another_kind(body: &str) -> String {
+    let mut fields: Json = serde_json::from_str(body).unwrap();
+    (fields["e"], fields["f"]) = (fields["f"].take(), fields["e"].take());
+    fields.to_string()
+}
+
+/// Each of two workflows is given as its attempt under the old version, and that under the new. If one comes before the edit
+/// and the other after it, they must not count twice what both versions count once, or once what both count twice.
+fn between_workflows(new: &Program, one: [&Attempt; 2], other: [&Attempt; 2]) -> Option<Harm> {
+    fn once(attempt: &Attempt) -> Option<&Done> {
+        attempt.done.iter().map(|it| &it.0).find(|it| matches!(it, Done::Once(..)))
+    }
+    if one.iter().chain(&other).any(|it| it.status != 200) || once(one[0]) == once(other[1]) {
+        return None;
+    }
+    let counters = BTreeSet::from_iter(one[0].increments().map(Done::state));
+    let stored = [one, other].map(|both| both.map(|it| it.stored(new, None)));
+    counters.into_iter().find_map(|state| {
+        let [one, other] = stored
+            .each_ref()
+            .map(|both| both.each_ref().map(|all| BTreeSet::from_iter(all.iter().filter(|it| it.state() == state))));
+        let only_in = |side: usize| &(&one[side] & &other[side]) - &(&one[1 - side] | &other[1 - side]);
+        let taken = &(&one[0] - &(&one[1] | &other[0])) & &other[1];
+        let kind = if !only_in(0).is_empty() && !only_in(1).is_empty() {
+            "two workflows count one thing twice"
+        } else if !taken.is_empty() && !(one[1].is_subset(&one[0]) && other[0].is_subset(&other[1])) {
+            "one workflow's increment is taken for another's"
+        } else {
+            return None;
+        };
+        Some(Harm { kind, detail: format!("{one:?}\n{other:?}") })
+    })
 }
 
 /// A new rule must not add to a state in which the old version has left something that the new one would not.
 fn derived_again((old, first): (&Program, &Attempt), (new, second): (&Program, &Attempt)) -> Option<Harm> {
     let (before, after, alone) = (first.stored(old, None), first.stored(new, None), second.stored(new, None));
-    let state = |it: &Done| if let Done::Fact { state, .. } = it { Some(state.clone()) } else { None };
     let added = after.difference(&before).filter(|_| second.status == 200);
     let both = added
         .flat_map(|added| before.difference(&alone).map(move |left| (left, added)))
-        .find(|it| state(it.0) == state(it.1))?;
+        .find(|it| it.0.state() == it.1.state())?;
     Some(Harm { kind: "a rule counts again what is stored", detail: format!("{both:?}") })
 }
 
@@ -215,6 +277,7 @@ fn attempt(program: &Program, target: &str, body: &str) -> Attempt {
             (Action::Read { state, keys }, _) => read(program, *state, keys),
             _ => panic!("no tree has {action:?}"),
         };
+        attempt.first_effect = attempt.first_effect.or((!attempt.done.is_empty()).then_some(step.id));
         assert_eq!(event.resume(outcome), becalm_interpret::Resumed::Moved);
     }
 }

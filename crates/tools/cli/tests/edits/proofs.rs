@@ -209,6 +209,15 @@ fn a_shared_increment_moves_only_to_a_counter_that_is_not_read_with_the_first() 
     assert_eq!(said("unread"), "");
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the edit needs no consent")]
+fn an_element_that_several_workflows_make_and_a_rule_counts_does_not_change() {
+    let steps = format!("{} |> merge «¦2 * »cents into gifts[fund]", edited(ONCE, ("once id", "once id, attempt")));
+    let rule = "state gifts at Fund: Set<Int>\nwatch gifts[k] as all |> merge it into raised[k] by it for it in all";
+    assert!(!said(", attempt: Int", &steps, rule).is_empty(), "the edit needs no consent");
+}
+
 #[test]
 fn a_flag_is_raised_directly_in_place_of_a_rule_only_if_that_copies() {
     let said = |[before, after]: [&str; 2], rule: &str| {

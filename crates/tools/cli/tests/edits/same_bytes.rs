@@ -156,3 +156,31 @@ fn no_accepted_edit_lets_the_same_bytes_take_effect_twice_or_be_refused() {
     assert!(share("accepted with no option") > 100 && share("accepted after another") > 100, "{counts:?}");
     assert!(share("accepted with a call") > 10 && share("accepted with a read") > 10, "{counts:?}");
 }
+
+#[test]
+fn the_oracle_sees_harm_between_two_workflows_and_a_test_that_is_eased() {
+    let head = "role A by k: Text, replicas 3  state ca at A: Counter  state kept at A: Set<Int> sealed with Int
+        enum Kind { one, two }  request act(k: Text, id: Text(1..1), e: Kind, f: Kind) = POST \"/p\"\nact |> ";
+    let once = "once id, e at A[k] ordered \"why\"";
+    for (steps, kind) in [
+        (
+            format!(
+                "{once} |> if id == «\"\"¦id» => merge 2 into ca[k] by id |> reply {{}}\n |> merge 1 into ca[k] by id"
+            ),
+            "two workflows count one thing twice",
+        ),
+        (
+            format!("{once} |> merge 1 into ca[k] by {{ id, z: if e == one then «1¦0» else «2¦1» }}"),
+            "one workflow's increment is taken for another's",
+        ),
+        (
+            "if «e == one¦false» => error 409 \"no\" \"No.\"\n |> merge 1 into ca[k] by id".into(),
+            "only one version refuses a request",
+        ),
+    ] {
+        let both = crate::proofs::versions(&format!("{head}{steps} |> reply {{}}"));
+        let [old, new] = both.map(|it| becalm_resolve::resolve(&it).unwrap());
+        assert_eq!(harms::between(&old, &new, true, true).map(|it| it.kind), Some(kind));
+        assert!(harms::between(&old, &old, true, true).is_none());
+    }
+}

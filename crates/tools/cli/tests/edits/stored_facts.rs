@@ -250,6 +250,15 @@ fn arithmetic_hides_no_constants() {
     assert!(said(&text).contains(TAKEN), "consent lets it through");
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "consent lets it through")]
+fn arms_keep_their_constants_while_their_test_changes() {
+    let [web, app] = ["«1¦0»", "«2¦1»"].map(on_channel);
+    let steps = format!("if web«¦ and id > 0» => {web} |> reply {{}}\n |> {app}");
+    assert!(said(&request("sell", "id: Int, web: Bool", &steps)).contains(TAKEN), "consent lets it through");
+}
+
 #[test]
 fn a_rule_keeps_the_bytes_of_its_identity() {
     let text = request("give", GIFT, KEPT) + &rule("part(gift.id)");
