@@ -134,9 +134,10 @@ fn between_workflows(new: &Program, one: [&Attempt; 2], other: [&Attempt; 2]) ->
             .map(|both| both.each_ref().map(|all| BTreeSet::from_iter(all.iter().filter(|it| it.state() == state))));
         let only_in = |side: usize| &(&one[side] & &other[side]) - &(&one[1 - side] | &other[1 - side]);
         let taken = &(&one[0] - &(&one[1] | &other[0])) & &other[1];
+        let has_only_moved = one[1].is_subset(&one[0]) && other[0].is_subset(&other[1]);
         let kind = if !only_in(0).is_empty() && !only_in(1).is_empty() {
             "two workflows count one thing twice"
-        } else if !taken.is_empty() && !(one[1].is_subset(&one[0]) && other[0].is_subset(&other[1])) {
+        } else if !taken.is_empty() && !has_only_moved {
             "one workflow's increment is taken for another's"
         } else {
             return None;
