@@ -175,7 +175,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | Fixed |
 | 280 | [A replica that had been away let new facts into a full key](280-returning-replica-admits-facts.md) | Fixed |
 | 281 | [`resolve` overruled an open attempt after a step of the leader's clock, or if the node had abandoned it](281-clock-step-ends-the-wait-for-an-attempt.md) | Fixed |
-| 282 | [A wave of folds of large values took their replicas to many times their memory](282-watermark-copies-large-outcomes.md) | **Partly open** |
+| 282 | [A wave of folds of large values took their replicas to many times their memory](282-watermark-copies-large-outcomes.md) | Its test passes since [2740](2740-a-backlog-keeps-its-entries-long.md) |
 | 283 | [A workflow that lost a race for many keys took a commit for each](283-lost-race-takes-a-commit-for-each-key.md) | Fixed |
 | 284 | [Carts stayed frozen for 21 s after a long outage of their shard](284-frozen-until-the-next-look.md) | Fixed |
 | 285 | [Workflows that folded large values took their own shard to seven times its memory](285-folds-grow-past-the-budget.md) | Fixed |
@@ -555,6 +555,11 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2540 | [An accepted edit could refuse a repeat after its effect](2540-repeat-refused-by-a-merge-or-its-absence.md) | Fixed |
 | 2541 | [An identity's parts or constants could move, so that a new increment was a stored one](2541-parts-of-an-identity-move.md) | Fixed |
 | 2542 | [Any rule stood in for a direct merge into a flag](2542-rule-stands-in-for-a-flag.md) | Fixed |
+| 2543 | [A second `--keep` had a served edit judged again](2543-second-kept-version.md) | Fixed |
+| 2544 | [Constants could still move between arms, or from a retired request](2544-constants-that-move.md) | Fixed in part |
+| 2545 | [An increment that several workflows make could still change after a `once`](2545-shared-increment-after-a-once.md) | Fixed |
+| 2546 | [Harmless edits were refused, whatever the operator accepted](2546-harmless-edits-were-refused.md) | Fixed |
+| 2547 | [Consent to repeats still waived three harms to stored facts](2547-consent-waived-harm-to-stored-facts.md) | Fixed in part |
 | 2560 | [A routine GOAWAY froze carts](2560-routine-goaway-freezes-carts.md) | Fixed |
 | 2561 | [A planned handover stranded checkouts](2561-planned-handover-strands-checkouts.md) | Fixed |
 | 2562 | [A call that had only queued was in doubt](2562-queued-call-is-in-doubt.md) | Fixed |
@@ -581,9 +586,9 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2621 | [An edit is not compiled after the clock goes back](2621-edit-is-not-compiled.md) | Fixed |
 | 2622 | [`resume` overlooks the waits of an earlier version](2622-resume-overlooks-waits.md) | Fixed |
 | 2623 | [`reconcile set` refuses the keys that `reconcile waits` lists](2623-reconcile-refuses-its-keys.md) | Fixed |
-| 2624 | [A forgotten request stores its time twice](2624-repeat-stores-twice.md) | Fixed |
+| 2624 | [A forgotten request stores its time twice](2624-repeat-stores-twice.md) | Fixed in part |
 | 2625 | [`show` omits what a rollback serves](2625-show-omits.md) | Fixed |
-| 2626 | [A backup has the value of a private setting](2626-backup-has-a-setting.md) | Fixed |
+| 2626 | [A backup has the value of a private setting](2626-backup-has-a-setting.md) | Fixed in part |
 | 2627 | [`up` forgets a workflow that moves while it is listed](2627-up-forgets-a-workflow.md) | Fixed |
 | 2628 | [The manual's way to move a counter loses a held take](2628-moved-counter.md) | Fixed |
 | 2629 | [A build that cannot go out locks the old one out](2629-build-locks-the-old-one-out.md) | Fixed in part |
@@ -631,7 +636,7 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2741 | [Adds got 504 while a shard's replicas were cut from each other](2741-a-silent-coordinator-lengthens-the-timeout.md) | Fixed |
 | 2742 | [Leaders swapped when every disk was slow](2742-equally-slow-disks-swap-their-groups.md) | Fixed |
 | 2743 | [A leader whose reads hung kept the lead](2743-a-leader-whose-reads-hang-keeps-the-lead.md) | Fixed |
-| 2744 | [Workflows, rules and repairs went on filling a nearly full disk](2744-writes-go-on-filling-a-nearly-full-disk.md) | Fixed |
+| 2744 | [Workflows, rules and repairs went on filling a nearly full disk](2744-writes-go-on-filling-a-nearly-full-disk.md) | Fixed, but for a lone follower |
 | 2745 | [The cache took quadratic time in a partition that was filled in order](2745-the-cache-is-quadratic-in-a-partition-filled-in-order.md) | Fixed |
 | 2770 | [A reboot beside a dead machine stops a shard](2770-reboot-beside-a-dead-machine.md) | **Open** |
 | 2771 | [A bad card and a kill freeze a cart](2771-bad-card-and-a-kill-freeze-a-cart.md) | **Open** |
