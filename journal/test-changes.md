@@ -1825,4 +1825,8 @@ Testers who wrote none of these changes, or of those in the section before, gave
 | `after_a_goaway_…`; the checker's `services.rs` | Inverted by the fix, and as exact; stricter |
 | `audits_of_keys.rs`, `certificates.rs`, and the scripted tests' helpers | As strict |
 | `planted.rs` | The two bugs that it skips are new, and have a stricter test of their own |
+| `a_service_that_takes_no_connections_…` | **Looser.** The old one did depend on the outage's length, but it gave the first calls about 42 s from the service's return, and not 60. The tester asked for 43 |
+| `the_replicas_of_a_large_value_…`; `a_surge_of_impatient_clients_…` | Stricter; acceptable, since its assertion is the same and it keeps its old seeds |
+| `events.rs`, `capacity.rs`, `live.rs`, `problems.rs` | Stricter |
+| `trials.rs`, `trials.py`, `balancer.rs`, `haproxy.rs` | As strict |
 | The fixtures' harness | **Slightly weaker.** `--served` and `--despite-errors` are always given, so any other new error in a fixture's program passes too |

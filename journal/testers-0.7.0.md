@@ -18,10 +18,11 @@ Providers, S3 and webhooks' senders were mocks. The host was shared, with a load
 | 2 | Clients, connectors and the record | 12 | A take hung while `status` passed ([2777](bugs/2777-recovered-take-hangs.md)) |
 | 2 | The operator's tools | 13 | A seat was sold twice after a restore ([2598](bugs/2598-paid-holder-releases-a-sold-seat.md)) |
 
+The second wave also found that a replica in a crash loop stops the waits of its group. That script passed after the fix of [2596](bugs/2596-waits-stand-still.md), in one run.
 Nine of the first wave's 99 are duplicates. The project's own check had found no wrong answer on the same code. It sends about 600 requests a second, to small stores.
 
 ## Tests of the fixes
-Four more testers then read the fixes, as of e101620d, and tried to break them. **The fixes of `send`, of the edge and of the limits (2670 to 2745) came later, and had no such tester.** Their verdicts on changed tests are in [test-changes.md](test-changes.md#with-the-other-fixes-of-070).
+Four more testers then read the fixes, as of e101620d, and tried to break them. Two others took the later fixes of `send` and of the edge, and only read those of the limits. Their verdicts on changed tests are in [test-changes.md](test-changes.md#with-the-other-fixes-of-070).
 
 | Part | New bugs of the fixes | Cases that the fixes had left | What held |
 | --- | --- | --- | --- |
@@ -29,6 +30,8 @@ Four more testers then read the fixes, as of e101620d, and tried to break them. 
 | The store and the agents | [2780](bugs/2780-failed-copy-costs-a-healthy-replica.md), [2781](bugs/2781-going-back-leaves-a-withdrawn-anchor.md), [2782](bugs/2782-kept-folder-in-a-mount-point-hides-erased-bytes.md) | [2783](bugs/2783-move-onto-a-mount-point.md) | 43 kills under load, erasures and backups. A backup of 0.6.0 with 256 runs opened, though no note was read back |
 | Calls and times | [2784](bugs/2784-handover-holds-back-all-calls.md) | None | None of 1,200 charged checkouts was declined, through drains, kills and pauses. None of 4,849 timers ended early, through 135 faults |
 | The operator's tools | [2787](bugs/2787-export-needs-the-workflows-shard.md), [2788](bugs/2788-resume-names-the-wrong-once.md), [2789](bugs/2789-going-back-under-up.md) | [2785](bugs/2785-forgotten-request-takes-another-arm.md), [2786](bugs/2786-backup-still-has-private-settings.md) | The upgrade from 0.6.0, on machines and under `up`, with calls and waits in flight. Counts of workflows through splits and merges |
+| `send` | Nine. A gateway's 401 passed for a stored answer, and one bad row could reject all that followed | A shifted row was overtaken | |
+| The edge | Three. A webhook's file of comments stopped a gateway's start | None | |
 
 ## Verdicts on old suspicions
 These had only been read, and never run. The K numbers are those of the testers' list, and not of [known-faults.md](known-faults.md).
@@ -54,7 +57,7 @@ Most of these were run once.
 
 ## The record
 A driver ran programs under agents, on loopback machines in three zones, and wrote down every attempt, event, call, fault and command. Its faults were kills, drains, pauses, reboots, power cuts, cuts of the network, bad disks and wrong clocks, beside scaling, upgrades and backups.
-**All of these runs are of 0.6.0.**
+The first two waves ran on 0.6.0. **No record is of this release's last code.**
 
 ### The first wave
 No loss and no wrong answer was seen in 26 checked records, with 2,029,214 attempts and 504 faults. Of 429 promises, five were broken (P10, P23, P36, P39 and P42), 120 held, and 304 were not checked. The checkers caught all 56 lies that were planted in real records.
@@ -116,6 +119,25 @@ The wrong answers were HAProxy's refused streams, and the adds in the last row. 
 | s7 | One shard of each tier | 49,850 | `leak` broke for 3 items. Those were a forgotten take that `reconcile takes` had counted as sold, at counters that were not held, which the scripted operator does not mend. The checker now allows just that |
 | s4 again | On the last driver | 39,333 | Held |
 | s5, s7 again | Likewise | 39,652 and 133,055 | s5 held: the race is rare. In s7, 1 key was reused, and 3 orders lack adds that were acknowledged *after* a recovery of their cart's shard had forgotten their fence. recovery.md admits that ([2778](bugs/2778-add-after-a-recovery-misses-its-order.md)), but it breaks P11 for new writes, and a held shard could refuse them. The checker now allows just that |
+
+### With the first fixes
+These are of e101620d, with cards that the provider always refuses. No run had a second charge, an oversold item, or a lost write beyond what a recovery may forget.
+The rule `ends-by-itself` breaks by [2771](bugs/2771-bad-card-and-a-kill-freeze-a-cart.md). In h1 and c1 the scripted operator did not wait long enough to resolve those calls, and it was then mended.
+
+| Run | Seed | What it has | Attempts | Result |
+| --- | --- | --- | --- | --- |
+| d0, on an earlier build | 7101 | 9 drains | 40,949 | Held. No bad card was left |
+| d1 | 7201 | 13 drains, nginx and its reloads, TLS, HAProxy | 29,472 | Held. No bad card was left |
+| h1 | 7202 | Kills, drains, pauses, cuts; nginx, HAProxy | 34,752 | **Failed:** `ends-by-itself` (4 cards), `refused-stream-of-haproxy` (4), and `resolve-works`, `settles`, `recovers` and `leak`. The operator resolved none. The requests that still hung were those of these 4 carts. The leak was taken for their holds, and was not counted |
+| c1 | 7203 | 16 MiB, 6 recuts, drains, kills, lost disks, a wrong clock | 53,844 | **Failed** likewise, but for HAProxy's rule: 6 cards, of which the operator left 4 |
+| u1 | 7204 | Uneven disks, slow links, stutters, drains, `scale`, a backup | 41,294 | **Failed:** `recovers`. The build cache was under the driver's own 64 MB `/dev/shm`, so the drill could not compile. All else held |
+| s7 | 7205 | A recovery of one shard of each tier | 47,575 | Held |
+| r4 | 7206 | A recovery that forgets, with faults during the hold | 26,967 | Held |
+| a1 | 7207 | Volumes, 16 MiB, 5 recuts, a full disk, a reboot, kills, drains | 36,399 | **Failed:** only `ends-by-itself` (3 cards, all resolved) |
+| s5 | 7208 | A recovery of one checkout shard | 27,505 | **Failed:** `same-call-after-a-recovery` (2: [2637](bugs/2637-declined-call-is-not-barred.md)). The driver's operator bars no declined calls, as the manual now asks |
+| h2 | 7212 | As h1, with the patient operator | 58,253 | **Failed:** `ends-by-itself` (7 cards, all resolved) and `refused-stream-of-haproxy` (10: [2700](bugs/2700-haproxy-refuses-a-stream-that-ran.md)). This build lacks that fix, and the driver adds `alpn h2` if the file has no `alpn` |
+| c2 | 7213 | As c1, with the patient operator; it drew no wrong clock | 118,033 | **Failed:** only `ends-by-itself` (5 cards, all resolved) |
+| u2 | 7214 | Drains, kills, 14 backups, 2 drills; the cache on a disk | 24,801 | Held |
 
 ## Leads that nobody has tried
 - A drain that is aimed at a split's switch, where q13's failures began.
