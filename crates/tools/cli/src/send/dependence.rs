@@ -98,8 +98,21 @@ pub struct Unknown<'p>(&'p Program, BTreeSet<VarId>);
 
 impl<'p> Unknown<'p> {
     pub fn of(program: &'p Program, request: &Request) -> Unknown<'p> {
+        Unknown::with_claims(program, request, request.claims.iter())
+    }
+
+    /// Those that may differ when one client repeats a request. Its token's `sub` does not.
+    pub fn changing(program: &'p Program, request: &Request) -> Unknown<'p> {
+        Unknown::with_claims(program, request, request.claims.iter().filter(|it| it.1 != "sub"))
+    }
+
+    fn with_claims<'c>(
+        program: &'p Program,
+        request: &Request,
+        claims: impl Iterator<Item = &'c (VarId, String)>,
+    ) -> Unknown<'p> {
         let results = request.flow.all_steps().into_iter().flat_map(results_of);
-        let mut unknown = Unknown(program, request.claims.iter().map(|it| it.0).chain(results).collect());
+        let mut unknown = Unknown(program, claims.map(|it| it.0).chain(results).collect());
         for (names, value) in bindings(request).into_iter().map(Binding::names_and_input) {
             if unknown.affects(value) {
                 unknown.1.extend(names);

@@ -5,22 +5,28 @@ use super::tests::{describe, rows_of};
 use super::window::Window;
 
 fn program(parameters: &str, flow: &str) -> String {
+    let bearer = if parameters.contains("from \"") { "bearer Holder" } else { "" };
     format!(
         r#"
 setting is_open: Bool
+setting tenant: Text
+setting keys: Secret
+token Holder signed by keys from tenant for "desks"
 role Desk by desk: Text, replicas 3
 state plan at Desk: Ordered<Option<Int>> = none
 state used at Desk: Ordered<Int> = 0
+state stats at Desk: Ordered<{{ calls: Int, bytes: Int }}> = {{ calls: 0, bytes: 0 }}
 state total at Desk: Counter
 state frozen at Desk: Flag
 state notes at Desk: Set<Int> sealed with Text
-request put({parameters}) = POST "/rows"
+request put({parameters}) = POST "/rows" {bearer}
 put |> {flow}
 "#
     )
 }
 
 const FLAT: &str = "a: Text, b: Text, n: Int";
+const SIGNED: &str = r#"a: Text, b: Text, n: Int, who: Text from "sub""#;
 
 /// The lines that are in flight together, round by round, if all of a round are answered at once.
 fn rounds(parameters: &str, flow: &str, input: &str) -> Vec<Vec<u64>> {
@@ -133,5 +139,121 @@ fn a_refusal_speaks_for_other_attempts_as_far_as_the_flow_shows() {
         let program = becalm_resolve::resolve(&program(FLAT, &flow)).unwrap();
         let refusals = Refusals::of(&program, &program.requests[0]);
         assert_eq!((refusals.find(409, "no"), refusals.find(429, "no")), (Some(wanted), None), "{flow}");
+    }
+}
+
+#[test]
+fn an_answer_that_a_gateway_gives_too_is_not_taken_for_the_stored_one() {
+    let find = |parameters: &str, status: u16, code: &str| {
+        let flow = format!(r#"once b at Desk[a] |> error {status} "{code}" "No.""#);
+        let program = becalm_resolve::resolve(&program(parameters, &flow)).unwrap();
+        Refusals::of(&program, &program.requests[0]).find(status, code)
+    };
+    assert_eq!(find(SIGNED, 401, "unauthorized"), None);
+    assert_eq!(find(SIGNED, 401, "wrong_pin"), Some(Refusal::Stored));
+    for (status, code) in [(400, "invalid"), (401, "unauthorized"), (404, "not_found"), (413, "too_large")] {
+        assert_eq!(find(FLAT, status, code), Some(Refusal::Plain), "{code}");
+    }
+}
+
+#[test]
+fn a_refusal_by_the_tokens_subject_is_a_reject() {
+    for (claim, wanted) in [("sub", Refusal::Plain), ("team", Refusal::Changeable)] {
+        let flow = r#"if a != who => error 403 "no" "No." |> once b at Desk[who] |> reply {}"#;
+        let program = becalm_resolve::resolve(&program(&SIGNED.replace("sub", claim), flow)).unwrap();
+        assert_eq!(Refusals::of(&program, &program.requests[0]).find(403, "no"), Some(wanted), "{claim}");
+    }
+}
+
+/// The start of a flow that names `next`, which only a read can tell.
+const READS: &str = r#"once b at Desk[a] |> read plan[a] as found |> let next = "k{found ?? 0}""#;
+
+#[test]
+fn an_unknown_key_does_not_make_all_keys_equal() {
+    let input = "a,b,n\nx,1,bad\ny,2,1\nx,3,1\n";
+    let rows = described(&format!("{READS} |> last n into plan[next] as now |> reply {{}}"), input);
+    assert!(rows[0].contains("later rows of its key may go in before it"), "{rows:?}");
+    assert!(rows[1].starts_with('/') && rows[2].starts_with('/'), "{rows:?}");
+
+    let late = |key: &str| {
+        let flow = format!(
+            r#"once b at Desk[a] |> early reply {{}} |> let key = "{key}" |> last n into plan[key] as now |> done"#
+        );
+        let program = program("a: Text, b: Text, n: Int, ticket: Text from random", &flow);
+        let rows = rows_of(&program, "put", "a,b,n\nx,1,1\ny,2,1\nX,3,1\n").unwrap();
+        Vec::from_iter(rows.iter().map(|row| row.call.is_ok()))
+    };
+    assert_eq!(late("{tenant}/{lower(a)}"), [true, true, false]);
+    assert_eq!(late("{tenant}/{a}/{n / 2}"), [true, true, true]);
+    assert_eq!(late("{tenant}/{lower(a)}/{n / 2}"), [true, true, false]);
+    assert_eq!(late("{tenant}"), [true, false, false]);
+    assert_eq!(late("order-{ticket}"), [true, true, true]);
+}
+
+#[test]
+fn rows_go_one_at_a_time_only_if_their_keys_cannot_be_told_apart() {
+    let input = "a,b,n\nx,p,1\nX,q,2\ny,r,3\n";
+    let (together, singly) = (&[&[2, 3, 4][..]][..], &[&[2][..], &[3], &[4]][..]);
+    for (flow, wanted) in [
+        (r#"once b at Desk["{tenant}/{who}/{lower(a)}"]"#.into(), &[&[2, 4][..], &[3]][..]),
+        (r#"once b at Desk["{tenant}{a}{b}"]"#.into(), singly),
+        (r#"once b at Desk[lower("{tenant}{a}")]"#.into(), singly),
+        ("once b at Desk[a] |> last n into plan[who] as own |> last n into plan[b] as other".into(), singly),
+        (format!("{READS} |> fold used[next] from old to new = old + 1 |> merge new into total[a] by b"), together),
+        (format!("{READS} |> fold used[next] from old to new = old + n |> merge new into total[a] by b"), singly),
+        (
+            "once b at Desk[a] |> fold used[who] from old to new = old + 1 |> merge new into total[a] by b".into(),
+            singly,
+        ),
+    ] {
+        assert_eq!(rounds(SIGNED, &format!("{flow} |> reply {{}}"), input), wanted, "{flow}");
+    }
+}
+
+#[test]
+fn a_sum_has_no_order_however_it_is_written() {
+    for (state, update, is_a_sum) in [
+        ("used", "n + old", true),
+        ("used", "old + n + 1", true),
+        ("used", "1 + (old - 2 * n)", true),
+        ("stats", "{ calls: old.calls + 1, bytes: n + old.bytes }", true),
+        ("stats", "{ ..old, bytes: old.bytes + n }", true),
+        ("used", "n - old", false),
+        ("used", "old + old + n", false),
+        ("stats", "{ calls: old.bytes + 1, bytes: old.calls + n }", false),
+        ("stats", "{ calls: old.calls + 1, bytes: old.bytes + old.calls }", false),
+        ("stats", "{ ..old, bytes: n }", false),
+    ] {
+        let flow =
+            format!("once b at Desk[a] |> early reply {{}} |> fold {state}[a] from old to new = {update} |> done");
+        assert_eq!(described(&flow, "a,b,n\nx,1,1\nx,2,2\n")[1].starts_with('/'), is_a_sum, "{update}");
+    }
+}
+
+#[test]
+fn a_row_that_is_passed_over_holds_back_others_only_from_the_rejects() {
+    let program = program(FLAT, "once b at Desk[a] |> last n into plan[a] as now |> reply {}");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let resumed = |rejects: &str| {
+        std::fs::write(&file, rejects).unwrap();
+        let words = format!("put --from-line 4 --rejects {}", file.path().display());
+        Vec::from_iter(rows_of(&program, &words, "a,b,n\nx,1,bad\nx,2,1\nx,3,1\nx,4,1\n").unwrap().iter().map(describe))
+    };
+    let rows = resumed("{\"_line\":2,\"_error\":\"bad\"}\n{\"_line\":3,\"_er");
+    assert!(rows[0].starts_with("4: it must come after line 2") && rows[1].starts_with("5: "), "{rows:?}");
+    for rejects in ["", r#"{"_line":2,"a":"x","b":"1","n":1}"#] {
+        let rows = resumed(rejects);
+        assert!(rows[0].starts_with('/') && rows[0].contains("line 2 has the same key and is bad"), "{rows:?}");
+        assert!(rows[1].starts_with('/') && rows[1].ends_with('}'), "{rows:?}");
+    }
+}
+
+#[test]
+fn a_reject_says_so_if_one_of_its_keys_is_in_doubt() {
+    let flow = "once n at Desk[a] |> last n into plan[a] as one |> last n into plan[b] as other |> reply {}";
+    for (row, is_in_doubt) in [("Li,Ada,x,y,1", true), ("\"Li,x,y,1", true), ("Li,x,NULL,1", true), ("Li,x,y,z", false)]
+    {
+        let rows = described(flow, &format!("name,a,b,n\n{row}\n"));
+        assert_eq!(rows[0].contains("later rows of its key may go in before it"), is_in_doubt, "{rows:?}");
     }
 }

@@ -17,6 +17,8 @@ pub struct Forecaster<'p> {
     pub has_an_unknown_key: bool,
     /// Whether what is stored shows the order of the rows.
     pub has_a_fold: bool,
+    /// Whether such a key belongs to a fold after an early answer, whose order is then not assured.
+    pub has_an_unknown_late_key: bool,
 }
 
 /// What is known of one row's request. Each number is a digest.
@@ -25,6 +27,8 @@ pub struct Forecast {
     /// The keys of its `once` and of its folds, each once. Rows that share one are sent in their order.
     pub turns: Vec<u64>,
     pub folds: Vec<Fold>,
+    /// Whether it has a fold that another row may share without having its `place`.
+    pub lacks_a_key: bool,
     pub identity: Option<Identity>,
 }
 
@@ -51,10 +55,10 @@ enum Node<'p> {
     Test(Term<'p>, Option<&'p Pattern>, Vec<Node<'p>>),
     /// An arm that the row alone does not decide.
     Arm(Vec<Node<'p>>),
-    Once(Term<'p>),
+    Once(Key<'p>),
     Fold {
         state: StateId,
-        key: Term<'p>,
+        key: Key<'p>,
         is_late: bool,
     },
     Identity {
@@ -70,6 +74,13 @@ struct Term<'p> {
     inputs: Vec<VarId>,
 }
 
+struct Key<'p> {
+    /// Rows that agree in these have the same key. `None` if that depends on the clock, a state or a service.
+    parts: Option<Vec<Term<'p>>>,
+    /// Whether rows that differ in these have different keys.
+    is_exact: bool,
+}
+
 struct Compiler<'p> {
     request: &'p Request,
     unknown: Unknown<'p>,
@@ -81,6 +92,7 @@ struct Compiler<'p> {
     has_a_once: bool,
     has_a_fold: bool,
     has_an_unknown_key: bool,
+    has_an_unknown_late_key: bool,
 }
 
 impl<'p> Forecaster<'p> {
@@ -99,9 +111,11 @@ impl<'p> Forecaster<'p> {
             has_a_once: steps.iter().any(|step| matches!(step.op, Op::Once { .. })),
             has_a_fold: false,
             has_an_unknown_key: false,
+            has_an_unknown_late_key: false,
         };
         let nodes = compiler.flow(&request.flow, false);
-        Forecaster { program, nodes, has_an_unknown_key: compiler.has_an_unknown_key, has_a_fold: compiler.has_a_fold }
+        let Compiler { has_an_unknown_key, has_a_fold, has_an_unknown_late_key, .. } = compiler;
+        Forecaster { program, nodes, has_an_unknown_key, has_a_fold, has_an_unknown_late_key }
     }
 
     /// A parameter whose cell is bad may be left out. So then is whatever is computed from it.
@@ -132,7 +146,8 @@ impl<'p> Forecaster<'p> {
                 Node::Arm(arm) => self.follow(arm, scope, forecast),
                 Node::Once(key) => _ = self.add_turn(key, scope, forecast),
                 &Node::Fold { state, ref key, is_late } => {
-                    let place = self.add_turn(key, scope, forecast).map(|turn| turn.wrapping_add(state as u64));
+                    let place = self.add_turn(key, scope, forecast).map(|key| key.wrapping_add(state as u64));
+                    forecast.lacks_a_key |= place.is_none() || !key.is_exact;
                     forecast.folds.extend(place.map(|place| Fold { place, is_late }));
                 }
                 Node::Identity { step, parts, rest } if forecast.identity.is_none() => {
@@ -148,12 +163,14 @@ impl<'p> Forecaster<'p> {
         }
     }
 
-    fn add_turn(&self, key: &Term, scope: &mut Scope, forecast: &mut Forecast) -> Option<u64> {
-        let turn = if self.has_an_unknown_key { 0 } else { digest(std::slice::from_ref(key), scope)? };
+    /// Gives the key's own digest, even if all rows have one turn.
+    fn add_turn(&self, key: &Key, scope: &mut Scope, forecast: &mut Forecast) -> Option<u64> {
+        let own = key.parts.as_ref().and_then(|parts| digest(parts, scope));
+        let turn = if self.has_an_unknown_key { 0 } else { own? };
         if !forecast.turns.contains(&turn) {
             forecast.turns.push(turn);
         }
-        Some(turn)
+        own
     }
 }
 
@@ -202,11 +219,15 @@ impl<'p> Compiler<'p> {
                     let parts = identity.iter().chain([&key.value]).map(|it| self.term(it)).collect();
                     let inputs = self.request.params.iter().copied().filter(|id| self.known.contains(id)).collect();
                     nodes.push(Node::Identity { step: step.id, parts, rest: vec![Term { expression: None, inputs }] });
-                    nodes.push(Node::Once(self.key(&key.value)));
+                    let is_alone = self.has_one(|op| matches!(op, Op::Once { .. }));
+                    nodes.push(Node::Once(self.key(&key.value, is_alone)));
                 }
                 &Op::Fold { state, ref key, .. } if self.shows_order(state) && !self.is_random(&key.value) => {
                     self.has_a_fold = true;
-                    nodes.push(Node::Fold { state, key: self.key(&key.value), is_late });
+                    let is_alone = self.has_one(|op| matches!(*op, Op::Fold { state: other, .. } if other == state));
+                    let key = self.key(&key.value, is_alone);
+                    self.has_an_unknown_late_key |= is_late && !key.is_exact;
+                    nodes.push(Node::Fold { state, key, is_late });
                 }
                 Op::Merge(merge) if !self.has_a_once && merge.identity.is_some() && merge.clauses.is_empty() => {
                     let parts = varying_parts(identity_of(merge)).into_iter().map(|it| self.term(it)).collect();
@@ -227,19 +248,63 @@ impl<'p> Compiler<'p> {
         Term { expression: is_known.then_some(expression), inputs }
     }
 
-    fn key(&mut self, expression: &'p Expr) -> Term<'p> {
-        self.has_an_unknown_key |= self.unknown.affects(expression);
-        self.term(expression)
+    fn has_one(&self, is_wanted: impl Fn(&Op) -> bool) -> bool {
+        self.request.flow.all_steps().iter().filter(|step| is_wanted(&step.op)).count() == 1
     }
 
-    /// Whether a key is a parameter `from random`, which no two workflows share.
-    fn is_random(&self, key: &Expr) -> bool {
-        self.request.flow.all_steps().iter().any(|step| match (&step.op, &key.kind) {
-            (Op::Let { name, value }, ExprKind::Var(id)) if name == id => {
-                matches!(value.kind, ExprKind::Builtin(Builtin::Random, _)) || self.is_random(value)
-            }
-            _ => false,
+    /// `is_alone` says that it need only be compared with the keys that other rows have at the same step.
+    fn key(&mut self, expression: &'p Expr, is_alone: bool) -> Key<'p> {
+        if !self.unknown.affects(expression) {
+            return Key { parts: Some(vec![self.term(expression)]), is_exact: true };
+        }
+        let mut parts = self.parts_of(expression);
+        parts.retain(|part| !self.is_fixed(part));
+        // Two parts could be cut from one text in several ways.
+        let is_exact = is_alone && parts.len() <= 1 && parts.iter().all(|part| !self.unknown.affects(part));
+        self.has_an_unknown_key |= !is_exact;
+        let parts = self.is_steady(expression).then(|| parts.into_iter().map(|part| self.term(part)).collect());
+        Key { parts, is_exact }
+    }
+
+    /// The pieces that an unknown text is joined from.
+    fn parts_of(&self, expression: &'p Expr) -> Vec<&'p Expr> {
+        match (&expression.kind, self.definition(expression)) {
+            _ if !self.unknown.affects(expression) => vec![expression],
+            (ExprKind::Format(parts), _) => parts.iter().flat_map(|part| self.parts_of(part)).collect(),
+            (_, Some(value)) => self.parts_of(value),
+            _ => vec![expression],
+        }
+    }
+
+    /// What a step has bound to a name.
+    fn definition(&self, expression: &Expr) -> Option<&'p Expr> {
+        let ExprKind::Var(id) = expression.kind else { return None };
+        self.request.flow.all_steps().into_iter().find_map(|step| match &step.op {
+            Op::Let { name, value } if *name == id => Some(value),
+            _ => None,
         })
+    }
+
+    /// Whether a value needs nothing but the row, settings and the token's claims.
+    fn is_steady(&self, expression: &Expr) -> bool {
+        expression.subexpressions().all(|part| match part.kind {
+            ExprKind::Var(id) if self.unknown.has(id) => {
+                self.request.claim_of(id).is_some() || self.definition(part).is_some_and(|value| self.is_steady(value))
+            }
+            ExprKind::Builtin(Builtin::Now | Builtin::Random, _) => false,
+            _ => true,
+        })
+    }
+
+    /// Whether all rows have the same value.
+    fn is_fixed(&self, expression: &Expr) -> bool {
+        self.is_steady(expression)
+            && self.dependence.on([expression]).iter().all(|&id| self.request.claim_of(id).is_some())
+    }
+
+    /// Whether a key has in it a parameter `from random`, which no two workflows share.
+    fn is_random(&self, key: &'p Expr) -> bool {
+        self.parts_of(key).iter().any(|part| matches!(part.kind, ExprKind::Builtin(Builtin::Random, _)))
     }
 
     /// The order of the folds of a state does not matter if they only add to it, and no other step looks at it.
@@ -251,12 +316,38 @@ impl<'p> Compiler<'p> {
         };
         steps.iter().any(|step| match step.op {
             Op::Read { state, .. } => state == folded,
-            Op::Fold { state, before, after, ref update, .. } if state == folded => {
-                let is_a_sum = matches!(&update.kind, ExprKind::Binary(BinaryOp::Add | BinaryOp::Subtract, old, amount)
-                    if matches!(old.kind, ExprKind::Var(id) if id == before) && amount.variables().all(|id| id != before));
-                !is_a_sum || is_used_elsewhere(step, [before, after])
+            Op::Fold { state, before, after, ref update, ref key, .. } if state == folded => {
+                // It only hands out numbers, at a key that no row names, so the file gives them no order.
+                let is_a_serial_number = update.variables().all(|id| id == before) && !self.is_steady(&key.value);
+                !is_a_sum(update, &[before], &[]) || !is_a_serial_number && is_used_elsewhere(step, [before, after])
             }
             _ => false,
         })
+    }
+}
+
+/// Whether a value is the old one's part at a `path` of fields, with amounts added that do not depend on the old one.
+fn is_a_sum(value: &Expr, old: &[VarId], path: &[usize]) -> bool {
+    let is_an_amount = |it: &Expr| it.variables().all(|id| !old.contains(&id));
+    let adds = |sum: &Expr, amount: &Expr| is_an_amount(amount) && is_a_sum(sum, old, path);
+    match &value.kind {
+        ExprKind::Binary(BinaryOp::Add, left, right) => adds(left, right) || adds(right, left),
+        ExprKind::Binary(BinaryOp::Subtract, left, right) => adds(left, right),
+        ExprKind::Record(fields) => {
+            fields.iter().enumerate().all(|(index, field)| is_a_sum(field, old, &[path, &[index]].concat()))
+        }
+        ExprKind::Let(name, bound, body) if is_the_part(bound, old, &[]) => {
+            is_a_sum(body, &[old, &[*name]].concat(), path)
+        }
+        ExprKind::Let(_, bound, body) => adds(body, bound),
+        _ => is_the_part(value, old, path),
+    }
+}
+
+fn is_the_part(value: &Expr, old: &[VarId], path: &[usize]) -> bool {
+    match (&value.kind, path) {
+        (ExprKind::Var(id), []) => old.contains(id),
+        (ExprKind::Field(record, index), [rest @ .., last]) => index == last && is_the_part(record, old, rest),
+        _ => false,
     }
 }

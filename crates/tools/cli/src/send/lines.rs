@@ -55,7 +55,9 @@ impl Lines {
         while start.trim_ascii().is_empty() && limited.read_until(b'\n', &mut start)? > 0 {}
         let marked = Encoding::for_bom(&start);
         let first = marked.map_or(UTF_8, |it| it.0).decode_with_bom_removal(&start).0;
-        let are_rejects = first.trim_start().starts_with('{') && first.contains(r#""_line""#);
+        let are_rejects = first.trim_start().starts_with('{')
+            && first.contains(r#""_line""#)
+            && serde_json::from_str::<serde_json::Value>(&first).map_or(true, |it| it.get("_line").is_some());
         let encoding = marked.map(|it| it.0).or(encoding.filter(|_| !are_rejects)).filter(|&it| it != UTF_8);
         let mut decoder = DecodeReaderBytesBuilder::new();
         decoder.encoding(encoding).bom_override(true).utf8_passthru(true).strip_bom(true);

@@ -105,6 +105,10 @@ pub fn run(args: Args) -> Result<()> {
         false => rows.from_line = args.from_line,
     }
     let mut report = Report::new(&args, (read, size))?;
+    if let Some(path) = args.rejects.as_ref().filter(|_| rows.from_line > 1) {
+        rows.rejected_lines =
+            report::rejected_lines(path).with_context(|| format!("cannot read {}", path.display()))?;
+    }
     let outcome = match destination {
         Some(destination) => destination.deliver(rows, &mut report),
         None => rows.try_for_each(|row| report.checked(row?)),

@@ -152,11 +152,15 @@ impl Objects {
         for index in 0.. {
             let Some(line) = self.lines.peek(index)?.filter(|_| bytes < most_bytes) else { break };
             bytes += size_of::<Line>() + line.bytes.len();
-            match Object::parse(&line.bytes).map(|object| object.column(column, each).map(|it| it.is_some())) {
-                Ok(Ok(false)) => is_empty = false,
-                Ok(_) => return Ok(true),
-                Err(_) => {}
+            let Ok(object) = Object::parse(&line.bytes) else { continue };
+            if !matches!(object.column(column, each), Ok(None)) {
+                return Ok(true);
             }
+            // A null, or an array with no elements, does not show what fields it might have had.
+            is_empty &= column.match_indices('.').any(|(end, _)| match object.column(&column[..end], each) {
+                Ok(Some(outer)) => outer.as_str() == "null",
+                _ => each.is_some() && &column[..end] == EACH,
+            });
         }
         Ok(is_empty)
     }

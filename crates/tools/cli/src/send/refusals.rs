@@ -21,9 +21,18 @@ pub struct Refusals(Vec<(u16, String, Refusal)>);
 impl Refusals {
     pub fn of(program: &Program, request: &Request) -> Refusals {
         let mut all = Refusals(Vec::new());
-        all.add_flow(&request.flow, Refusal::Plain, &Unknown::of(program, request));
-        // These two are the gateway's own, which ask for another attempt.
-        all.0.retain(|(status, code, _)| !matches!((status, &**code), (503, "refused") | (504, "unknown")));
+        all.add_flow(&request.flow, Refusal::Plain, &Unknown::changing(program, request));
+        // A gateway gives these too, before any step, so none proves that the request has reached its `once`.
+        let needs_a_token = request.bearer.is_some() || request.token.is_some() || request.signature.is_some();
+        all.0.retain_mut(|(status, code, kind)| match (*status, &**code) {
+            (503, "refused") | (504, "unknown") => false,
+            (401, "unauthorized") if needs_a_token => false,
+            (400, "invalid") | (401, "unauthorized") | (404, "not_found") | (413, "too_large") => {
+                *kind = Refusal::Plain.max(*kind);
+                true
+            }
+            _ => true,
+        });
         all
     }
 

@@ -1,7 +1,8 @@
 //! Counts what became of the rows, shows the progress, and writes the file of rejects.
 
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufWriter, IsTerminal, Read, Write};
+use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -149,7 +150,7 @@ impl Report {
 
     pub fn finish(mut self, outcome: Result<()>) -> Result<()> {
         if self.warned > MOST_PRINTED {
-            self.say(&format!("warning: {} more rows have the identity of an earlier one", self.warned - MOST_PRINTED));
+            self.say(&format!("warning: {} more rows have warnings", self.warned - MOST_PRINTED));
         }
         self.say(&format!("It took {:.1} s.", self.began.elapsed().as_secs_f64()));
         println!("{}", self.counts());
@@ -191,6 +192,20 @@ pub fn reject(row: &Row, why: &str, in_ascii: bool) -> String {
     let line = printable(&format!(r#"{REJECT}{},"_error":{}{fields}}}"#, row.line, Json::from(why)));
     let escaped = |unit: u16| if unit < 0x80 { char::from(unit as u8).into() } else { format!("\\u{unit:04x}") };
     if in_ascii { line.encode_utf16().map(escaped).collect() } else { line }
+}
+
+/// The lines that a file of rejects has, and that have not been corrected there.
+pub fn rejected_lines(path: &Path) -> Result<BTreeSet<u64>> {
+    let mut lines = BTreeSet::new();
+    if path.is_file() {
+        for reject in BufReader::new(File::open(path)?).split(b'\n') {
+            let reject = reject?;
+            let Ok(object) = Object::parse(&reject) else { continue };
+            let line = object.field("_line").ok().flatten().filter(|_| object.has("_error"));
+            lines.extend(line.and_then(|it| it.as_str().parse::<u64>().ok()));
+        }
+    }
+    Ok(lines)
 }
 
 /// Replaces the rejects of an earlier run, unless this one `goes_on` from that, but no other file.

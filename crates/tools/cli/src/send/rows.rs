@@ -1,5 +1,7 @@
 //! Turns each record of CSV, or each line of JSON, into a request or into the reason why it cannot be one.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_interpret::{MAX_BODY_BYTES, Value};
 use becalm_ir::{Program, Request, Segment, Type};
@@ -55,6 +57,8 @@ pub struct Rows<'p> {
     order: Order,
     repeats: Repeats,
     pub from_line: u64,
+    /// The lines that an earlier run has left in the file of rejects.
+    pub rejected_lines: BTreeSet<u64>,
 }
 
 enum Input {
@@ -69,6 +73,8 @@ struct Reading {
     /// It is empty if the row is no object.
     values: Vec<Option<Value>>,
     flaws: Vec<String>,
+    /// Whether its values may come from the wrong cells.
+    is_shifted: bool,
 }
 
 impl Row {
@@ -129,6 +135,13 @@ impl<'p> Rows<'p> {
         if forecaster.has_an_unknown_key {
             eprintln!("note: a key of `{}` cannot be computed from a row, so the rows go one at a time", request.name);
         }
+        if forecaster.has_an_unknown_late_key {
+            eprintln!(
+                "warning: `{}` folds at such a key after its early answer, so a row may overtake an earlier one there. To \
+                 prevent that, move `early` after the fold",
+                request.name
+            );
+        }
         let mut by_name = Vec::from_iter(0..parameters.len());
         by_name.sort_by_key(|&index| parameters[index].name);
         Ok(Rows {
@@ -144,6 +157,7 @@ impl<'p> Rows<'p> {
             order,
             repeats,
             from_line: 1,
+            rejected_lines: BTreeSet::new(),
         })
     }
 
@@ -153,6 +167,7 @@ impl<'p> Rows<'p> {
             Input::Csv(table, places) => {
                 let Some(record) = table.next()? else { return Ok(None) };
                 reading.flaws.extend(record.problem.clone());
+                reading.is_shifted = record.is_shifted;
                 for (parameter, place) in self.parameters.iter().zip(&*places) {
                     match place.map(|at| record.cells.get(at)) {
                         // The record's own problem says that it lacks a cell.
@@ -195,25 +210,30 @@ impl<'p> Rows<'p> {
         reading.flaws.truncate(if is_corrected { usize::MAX } else { 1 });
     }
 
-    fn row(&mut self, line: u64, fields: Vec<u8>, Reading { values, flaws }: Reading) -> Row {
+    fn row(&mut self, line: u64, fields: Vec<u8>, Reading { values, flaws, is_shifted }: Reading) -> Row {
         let call = match flaws.is_empty() {
             true => self.call(&values).map_err(|error| format!("{error:#}")),
             false => Err(flaws.join("; and ")),
         };
         let known = self.parameters.iter().zip(values).filter_map(|(it, value)| Some((it.id, value?)));
         let forecast = self.forecaster.forecast(known);
-        let obstacle = self.order.check(line, &forecast, call.is_ok());
+        let (overtaken, obstacle) = if line < self.from_line && !self.rejected_lines.contains(&line) {
+            self.order.pass_over(line, &forecast, call.is_ok());
+            (None, None)
+        } else {
+            (self.order.warning(&forecast), self.order.check(line, &forecast, call.is_ok()))
+        };
+        let lacks_a_key =
+            self.forecaster.has_a_fold && (is_shifted || forecast.lacks_a_key || forecast.folds.is_empty());
         let call = match (call, obstacle) {
             (Ok(call), None) => Ok(Call { turns: forecast.turns, ..call }),
             (Ok(_), Some(problem)) => Err(problem),
-            (Err(problem), _)
-                if self.forecaster.has_a_fold && forecast.folds.is_empty() && !problem.contains(NO_KEY) =>
-            {
-                Err(format!("{problem}{NO_KEY}"))
-            }
+            (Err(problem), _) if lacks_a_key && !problem.contains(NO_KEY) => Err(format!("{problem}{NO_KEY}")),
             (Err(problem), _) => Err(problem),
         };
-        let warning = forecast.identity.filter(|_| call.is_ok()).and_then(|it| self.repeats.note(line, &it));
+        let repeat = forecast.identity.filter(|_| call.is_ok()).and_then(|it| self.repeats.note(line, &it));
+        let warning =
+            overtaken.filter(|_| call.is_ok()).into_iter().chain(repeat).reduce(|a, b| format!("{a}; and {b}"));
         Row { line, fields, call, warning }
     }
 

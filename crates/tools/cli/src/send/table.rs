@@ -29,6 +29,8 @@ pub struct Record {
     pub cells: Vec<Cell>,
     /// Why its cells cannot be trusted.
     pub problem: Option<String>,
+    /// Whether that may have moved values to other columns, or hidden some.
+    pub is_shifted: bool,
 }
 
 pub struct Table {
@@ -104,7 +106,7 @@ impl Table {
                 false => "a quote opens a cell, and is not closed at its end. Write a quote twice, within quotes",
             };
             let cells = bytes.split(|&it| it == self.separator).take(self.names.len()).map(cell).collect();
-            return Ok(Some(Record { line, cells, problem: Some(problem.into()) }));
+            return Ok(Some(Record { line, cells, problem: Some(problem.into()), is_shifted: true }));
         };
         if self.is_spaced() {
             let spaced = cells.iter_mut().skip(1).filter(|cell| !cell.is_quoted);
@@ -116,6 +118,8 @@ impl Table {
             like_rows += usize::from(length > 1 && self.looks_like_a_row(&bytes));
         }
         let label = cells.iter().map(|it| it.bytes.trim_ascii()).find(|it| !it.is_empty()).unwrap_or_default();
+        let misfit = self.misfit(&cells);
+        let is_shifted = like_rows > 1 || misfit.is_some();
         let problem = if like_rows > 1 {
             Some(format!("a pair of quotes makes it one row with all up to line {}", line + length as u64 - 1))
         } else if self.has_numbers && is_a_total(&String::from_utf8_lossy(label)) {
@@ -123,9 +127,9 @@ impl Table {
         } else if self.is_a_header(&cells) {
             Some("it names the columns again".into())
         } else {
-            self.misfit(&cells)
+            misfit
         };
-        Ok(Some(Record { line, cells, problem }))
+        Ok(Some(Record { line, cells, problem, is_shifted }))
     }
 
     /// The number of columns, less any at the end that have no name.

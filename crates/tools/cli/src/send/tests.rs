@@ -84,7 +84,10 @@ pub fn rows_of(program: &str, words: &str, input: impl Into<Vec<u8>>) -> Result<
         (<Command as clap::Parser>::parse_from(words).args, becalm_resolve::resolve(program).unwrap());
     let request = program.requests.iter().find(|it| it.name == name).unwrap();
     let lines = lines::Lines::new(Box::new(std::io::Cursor::new(input.into())), args.encoding).unwrap();
-    let rows = Rows::new(&program, request, lines, &args.columns, &args.backfill).map_err(|it| format!("{it:#}"))?;
+    let mut rows =
+        Rows::new(&program, request, lines, &args.columns, &args.backfill).map_err(|it| format!("{it:#}"))?;
+    rows.from_line = args.from_line;
+    rows.rejected_lines = args.rejects.map(|it| report::rejected_lines(&it).unwrap()).unwrap_or_default();
     Ok(rows.map(Result::unwrap).collect())
 }
 
@@ -319,6 +322,29 @@ fn a_reject_means_what_its_row_did_under_the_same_options() {
             assert!(rows.len() == 1 && rows[0].contains(wanted), "{reject}: {rows:?}");
         }
     }
+}
+
+#[test]
+fn a_real_row_called_total_goes_in_from_the_rejects() {
+    let row = rows_of(PROGRAM, "fill", "bin,id,n\ntotal,x,3\n").unwrap().remove(0);
+    assert_eq!(describe(&row), "2: it seems to be a row of totals");
+    let reject = report::reject(&row, "why", false);
+    assert!(read("fill", &*reject).unwrap()[0].starts_with("1: delete `_error`"));
+    assert_eq!(read("fill", reject.replace(r#""_error":"why","#, "")).unwrap(), [r#"/bins/total {"id":"x","n":3}"#]);
+}
+
+#[test]
+fn a_nested_field_called_line_makes_no_file_of_rejects() {
+    let line = encoding_rs::WINDOWS_1252.encode(r#"{"bin":"a","text":"café","source":{"_line":7}}"#).0;
+    assert_eq!(read("keep --encoding windows-1252", line).unwrap(), [r#"/kept/a {"text":"café"}"#]);
+}
+
+#[test]
+fn a_mapped_field_need_not_be_in_a_null_or_an_empty_array() {
+    let line = r#"{"bin":"a","id":"x","n":1,"more":null,"all":[]}"#;
+    assert_eq!(read("fill --map note=more.note", line).unwrap(), [r#"/bins/a {"id":"x","n":1}"#]);
+    assert!(read("fill --each all --map note=each.remark", line).unwrap().is_empty());
+    assert!(read("fill --map note=other.note", line).is_err());
 }
 
 #[test]

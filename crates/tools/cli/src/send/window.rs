@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use super::rows::Row;
 
+/// What a row that waits takes beyond its own size: its places in the tables, their room to grow, and the allocator's slack.
+const OVERHEAD: usize = 768;
+
 #[derive(Default)]
 pub struct Window {
     /// The rows that wait for no other, and have not been sent.
@@ -22,7 +25,7 @@ pub struct Window {
 
 impl Window {
     pub fn add(&mut self, row: Row) {
-        (self.added, self.rows, self.bytes) = (self.added + 1, self.rows + 1, self.bytes + row.size());
+        (self.added, self.rows, self.bytes) = (self.added + 1, self.rows + 1, self.bytes + row.size() + OVERHEAD);
         *self.lines.entry(row.line).or_default() += 1;
         let mut keys_in_use = 0;
         for &turn in row.turns() {
@@ -42,7 +45,7 @@ impl Window {
 
     /// Takes a row that has been answered, and gives each of its keys to the next row that has it.
     pub fn remove(&mut self, row: &Row) {
-        (self.rows, self.bytes) = (self.rows - 1, self.bytes - row.size());
+        (self.rows, self.bytes) = (self.rows - 1, self.bytes - row.size() - OVERHEAD);
         match self.lines.get_mut(&row.line).expect("it was added") {
             1 => _ = self.lines.remove(&row.line),
             count => *count -= 1,
