@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | Which rows wait for each other | Those that share the computed key of a `once` or a fold. Each key is given out in the file's order, so a row with several cannot deadlock. | The `once`'s key alone: `once id at Desk[id]` with `last` at an account would have no order. The keys of a `take` too: a checkout reads those from its cart, so all would go singly. |
 | A fold that only adds | It has no order, unless another step looks at it. | Ordering it, which would send a sum under one key a row at a time. |
-| A key that needs a claim or a read | All rows have one key. | |
+| A key that cannot be computed | Rows go one at a time. None is rejected unless it surely has an earlier row's key. | Taking all rows to have one key, which [rejected whole files](bugs/2821-send-rejected-rows-that-shared-no-key.md). |
 | A fold after `early` | The next row of that key is rejected. | Waiting for the workflow, which may take days, and which `--url` cannot see. A warning, after which the older value may still be stored. |
 | A bad row, with later ones that fold at its key | Those are rejected with it. | Sending them, after which the corrected row would come last. |
 | Whether an answer is the `once`'s | The flow says, by status and code. | A header from gateways, which would touch every request's path. |
