@@ -11,6 +11,8 @@ A fold's place comes from its own key. Parts that are the same for all rows are 
 
 A fold that adds a constant at such a key has no order. Sums are recognised through `+`, `-` and records. A skipped row holds back others only if the file of rejects has it, and otherwise gets a warning.
 
+The same test saw 2 million rows take 262 MB with a fold after `early`, and up to 218 MB with one busy key. The keys that hold back rows are now in a B-tree with smaller entries, and a waiting row's share of the tables is counted. One run of each then took 125 and 84 MB. No test of the project measures that.
+
 ## Test
 `an_unknown_key_does_not_make_all_keys_equal`, `rows_go_one_at_a_time_only_if_their_keys_cannot_be_told_apart`, `a_sum_has_no_order_however_it_is_written` and `a_row_that_is_passed_over_holds_back_others_only_from_the_rejects`.
 
