@@ -156,7 +156,7 @@ fn errors_between_a_read_and_a_merge(steps: &str) -> String {
         r#"role Seat by seat: Text, replicas 3  state sitting at Seat: Set<Text>  state closed at Seat: Flag
         fn share(a: Int, b: Int) -> Int = a / b
         request ask(seat: Text, user: Text, cents: Int(1..9), change: Int(-9..9)) = PUT "/{{seat}}/{{user}}"
-        ask |> once user at Seat[seat] |> read sitting[seat] as users ordered "one moment" |> early reply 202 {{}}
+        ask |> once user, cents, change at Seat[seat] |> read sitting[seat] as users ordered "one moment" |> early reply 202 {{}}
             |> {steps} |> merge user into sitting[seat] |> done"#
     ));
     checked.expect("a version that has served still builds");
