@@ -156,7 +156,7 @@ fn a_leader_that_drains_beside_a_slow_call_holds_back_no_other_for_long() {
     cluster.run_until(|it| !it.hanging.is_empty());
     cluster.input(leader, Input::Drain);
     let mut served = 0;
-    while !cluster.is_drained(leader) {
+    while cluster.status(leader).leader {
         let began = cluster.now;
         assert_eq!(cluster.ask(&format!("buy j{served} 1")), "sealed ");
         assert!(cluster.now < began + 4 * SECOND, "a call was held back for {} µs", cluster.now - began);
