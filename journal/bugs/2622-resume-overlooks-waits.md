@@ -17,3 +17,7 @@ Only the newest and the served version were asked what they need. The same held 
 
 ## Cost
 `resume` may ask for a step that only an earlier version needs. It can be waived like any other.
+
+## The first fix named the wrong `once`
+A second independent test (`resume_names_the_wrong_once`) put a new `once` before two that only the earlier version needed bars for. `list` numbered them in that version, and `bar` in the newest, so each file went to another step, and `resume` still refused.
+A need is now named by the newest version that has its step. The test is `a_bar_that_only_an_earlier_version_needs_is_numbered_as_in_the_newest`.

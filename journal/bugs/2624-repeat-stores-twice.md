@@ -18,3 +18,7 @@ A restore needs none of these, since a backup is one cut, and forgets an answer 
 
 ## Cost
 One more file or waiver after a forced recovery, for such programs.
+
+## The first fix missed the arms
+A second independent test (`forgotten_request_takes_another_arm`) chose between two merges by a read's `sealed` arm. No bar was asked for, and the log had one claim both "in time" and "late".
+The fix had listed the steps that branch: `if`, `let … else` and deadlines. Now every step with an arm counts. Of a merge's arms only `expired` does, since a sealed or full key treats a repeat as it did the first run. The same test has both cases.

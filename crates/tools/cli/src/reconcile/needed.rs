@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use becalm_cluster::guards::{Consents, Memory};
-use becalm_ir::{Flow, Op, Program, RoleId, State, StateId, StateKind, Step};
+use becalm_ir::{Flow, Op, Program, RoleId, State, StateId, StateKind, Step, StepId};
 use becalm_launch::terms::route_of;
 use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
@@ -26,13 +26,15 @@ pub fn by_cluster(existing: &Existing, admin: &Admin) -> Result<Vec<Needed>> {
     // A backup is one cut of all shards, so a restore forgets a request's answer together with all that it has stored.
     let is_restored = |it: &becalm_node::Status| it.held.is_none() || it.is_founded_by_restore;
     let is_a_cut = admin.cluster.restore.is_some() && admin.ask_all().iter().flatten().all(is_restored);
-    for loaded in crate::acting::versions(&running)? {
+    let versions = crate::acting::versions(&running)?;
+    let programs = Vec::from_iter(versions.iter().map(|it| &it.program));
+    for (age, loaded) in versions.iter().enumerate() {
         // No node is named after a role that an edit has added. Only a version from before the founding has no layout.
         let layout = loaded.layout_in(admin.cluster).ok();
         let host = |role| {
             layout.as_ref().and_then(|it| it.roles_in(it.tier_with(role as u16)).next()).map_or(role, usize::from)
         };
-        add_earlier(&mut all, by_program(&loaded.program, host, is_a_cut));
+        add_earlier(&mut all, by_program(&loaded.program, &programs[..age], host, is_a_cut));
     }
     let by_key = |it: Needed| ((it.reconciliation, it.only_after, it.name.clone(), it.role.clone()), it);
     let all = BTreeMap::from_iter(all.into_iter().map(by_key));
@@ -115,8 +117,23 @@ fn upgrade_to(version: u64) -> Needed {
     }
 }
 
-/// `host` gives a role whose nodes run the given one. If what is left `is_a_cut`, no effect has outlasted its request's answer.
-fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId, is_a_cut: bool) -> Vec<Needed> {
+/// The name of the need to bar at a `once`, and its advice. `bar` counts in the newest version, so the first of `programs` that has
+/// the step names it.
+fn bars_at<'p>(once: StepId, programs: impl Iterator<Item = &'p Program>) -> (String, String) {
+    let words = programs.flat_map(|it| &it.requests).find_map(|request| {
+        let (name, onces) = (&request.name, onces(&request.flow));
+        let number = onces.iter().position(|it| it.step.id == once)? + 1;
+        let (suffix, option) =
+            if onces.len() > 1 { (format!(":{number}"), format!(" --once {number}")) } else { Default::default() };
+        let advice = format!("Bar the requests that have run, with `becalm reconcile bar CLUSTER {name} FILE{option}`");
+        Some((format!("bar:{name}{suffix}"), advice))
+    });
+    words.expect("some version has the step")
+}
+
+/// `later` has the versions since, the newest first. `host` gives a role whose nodes run the given one. If what is left `is_a_cut`,
+/// no effect has outlasted its request's answer.
+fn by_program(program: &Program, later: &[&Program], host: impl Fn(RoleId) -> RoleId, is_a_cut: bool) -> Vec<Needed> {
     let mut all = Vec::new();
     let is_recounted = |counter| {
         let mut steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
@@ -137,8 +154,7 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId, is_a_cut: bool
             );
             need(Reconciliation::Counts(*table), *role, format!("set:{name}"), advice);
         }
-        let onces = onces(&request.flow);
-        for (once, number) in onces.iter().zip(1..) {
+        for once in &onces(&request.flow) {
             // If only the counter's shard has forgotten an increment, only its request's answer or workflow shows that.
             let added_to = Vec::from_iter(once.later.iter().filter_map(|step| match &step.op {
                 Op::Merge(it) if is_recounted(it.state) => Some(program.states[it.state].role),
@@ -148,16 +164,9 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId, is_a_cut: bool
                 || once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. }))
                 || !is_a_cut && repeats::may_store_more(program, request, once)
             {
-                let name = &request.name;
-                let (suffix, option) = if onces.len() > 1 {
-                    (format!(":{number}"), format!(" --once {number}"))
-                } else {
-                    Default::default()
-                };
-                let advice =
-                    format!("Bar the requests that have run, with `becalm reconcile bar CLUSTER {name} FILE{option}`");
+                let (name, advice) = bars_at(once.step.id, later.iter().copied().chain([program]));
                 for role in added_to.into_iter().chain([once.role]) {
-                    need(Reconciliation::Bars(once.step.id), role, format!("bar:{name}{suffix}"), advice.clone());
+                    need(Reconciliation::Bars(once.step.id), role, name.clone(), advice.clone());
                 }
             }
             for step in &once.later {
@@ -265,7 +274,7 @@ mod tests {
     #[test]
     fn each_call_take_seal_and_erasure_needs_its_reconciliation_at_the_role_that_could_forget_it() {
         let needed = |text| {
-            let all = by_program(&becalm_resolve::resolve(text).unwrap(), |role| role, true);
+            let all = by_program(&becalm_resolve::resolve(text).unwrap(), &[], |role| role, true);
             Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
         };
         let hall = r#"
@@ -317,18 +326,41 @@ lend
     }
 
     #[test]
+    fn a_bar_that_only_an_earlier_version_needs_is_numbered_as_in_the_newest() {
+        let [earlier, newest] = [
+            r#"once id at Till[order] |> call pay(order) as paid |> reply "paid""#,
+            "if id == order => once id at Door[order] |> reply \"guest\"\n  |> once id at Till[order] |> reply \"free\"",
+        ]
+        .map(|steps| {
+            let text = format!(
+                r#"role Till by order: Text, replicas 3  role Door by order: Text, replicas 3
+service pay(order: Text) = POST "https://bank.example/" {{ retry for 1 day answer 200 made: {{}} }}
+request settle(order: Text, id: Text) = POST "/{{order}}"
+settle
+  |> {steps}"#
+            );
+            becalm_resolve::resolve(&text).unwrap()
+        });
+        let [need] = &by_program(&earlier, &[&newest], |role| role, true)[..] else { panic!("one bar is needed") };
+        assert_eq!((&*need.name, &*need.role), ("bar:settle:2", "Till"));
+        assert!(need.advice.ends_with("settle FILE --once 2`"), "{}", need.advice);
+    }
+
+    #[test]
     fn a_forced_recovery_needs_a_bar_wherever_a_repeat_could_store_something_else() {
         let needs_a_bar = |steps: &str| {
             let text = format!(
                 r#"role Desk by user: Text, replicas 3  role Book by user: Text, replicas 3
                 setting rate: Int = 1
                 state log at Book: Set<Int>  state ids at Book: Set<Text>  state stopped at Book: Flag
+                state entries at Book: Set<Int> sealed with Int
                 state near at Desk: Ordered<Int> = 0  state far at Book: Ordered<Int> = 0
                 request note(user: Text, n: Int, at: Int from now ordered "a", id: Text from random) = POST "/{{user}}"
                 note |> once n at Desk[user] |> {steps} |> reply at"#
             );
             let program = becalm_resolve::resolve(&text).unwrap();
-            let needs = |is_a_cut| by_program(&program, |role| role, is_a_cut).iter().any(|it| it.name == "bar:note");
+            let needs =
+                |is_a_cut| by_program(&program, &[], |role| role, is_a_cut).iter().any(|it| it.name == "bar:note");
             assert!(!needs(true), "{steps}");
             needs(false)
         };
@@ -339,6 +371,7 @@ lend
             "merge n * rate into log[user]",
             &format!("{read} |> merge count(all) into log[user]"),
             &format!("{read} |> if n in all => merge 0 into log[user] |> reply 0\n |> merge 1 into log[user]"),
+            "read entries[user] as all else sealed => merge 0 into log[user] |> reply 0\n |> merge 1 into log[user]",
             r#"fold far[user] from old to new = old + n ordered "a race""#,
         ] {
             assert!(needs_a_bar(steps), "{steps}");
@@ -346,6 +379,7 @@ lend
         for steps in [
             "merge n + 1 into log[user] |> merge id into ids[user]",
             &format!("{read} |> merge n into log[user] |> merge 1 into log[user]"),
+            "merge n into entries[user] else sealed => merge 0 into log[user] |> reply 0\n |> merge 1 into log[user]",
             r#"fold near[user] from old to new = old + n ordered "a race""#,
         ] {
             assert!(!needs_a_bar(steps), "{steps}");

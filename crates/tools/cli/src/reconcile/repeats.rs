@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Clause, Expr, ExprKind, Op, Pattern, Program, Request, Step, VarId};
+use becalm_ir::{Clause, Expr, ExprKind, Op, Outcome, Pattern, Program, Request, Step, VarId};
 
 use super::corrections::Once;
 
@@ -12,9 +12,9 @@ pub fn may_store_more(program: &Program, request: &Request, once: &Once) -> bool
     let varies = |step: &Step| !step.op.expressions().into_iter().all(|it| stable.has(it));
     let may_branch_otherwise = |step: &&Step| match step.op {
         Op::If { .. } | Op::Narrow { .. } => varies(step),
-        // A key that is sealed, full or gone takes nothing, and stays so.
-        Op::Merge(_) => false,
-        _ => step.op.deadline().is_some(),
+        // A key that is sealed or full stays so, and accepts only what it has. But one that has accepted may be gone since.
+        Op::Merge(_) => step.arms.iter().any(|arm| arm.outcome == Outcome::Expired),
+        _ => !step.arms.is_empty() || step.op.deadline().is_some(),
     };
     let merges = Vec::from_iter(once.later.iter().filter(|step| matches!(step.op, Op::Merge(_))));
     // A fold at the key of the `once` is in the same log, after the workflow's beginning, so it is forgotten too.
