@@ -23,3 +23,12 @@ The value cannot be kept out:
 
 ## Cost
 A scheduled backup of such a cluster fails until it is given the option.
+
+## The first fix missed two cases
+A second independent test found both.
+
+- **An edit drops the setting** (`backup_has_a_private_setting_that_an_edit_dropped`). The check asked only the present cluster file, and the log still had the token. Now the texts of all past versions count. `up` never deletes the file of a private value, so its folder tells which settings have had one. Elsewhere, a dropped setting is taken for private, which costs such clusters an option that they may not need.
+- **A token's issuer is in the guards** (`backup_has_a_setting_that_no_storing_request_reads`). So are lifetimes. Both now count as stored.
+
+The tests are `a_stored_setting_that_an_edit_has_dropped_is_private_unless_it_is_known_not_to_be` and `the_settings_of_issuers_and_lifetimes_are_stored`.
+On machines, nothing records that a value in the cluster file once came from elsewhere, so that case remains. To close it, the nodes would have to store each setting's source.

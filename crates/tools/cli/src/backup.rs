@@ -9,7 +9,8 @@ use becalm_backup::take::{Options, Source, take};
 use becalm_backup::{Place, Program, mebibytes};
 use becalm_cluster::{Cluster, SettingValue, Size};
 use becalm_ir::{Flow, Op, Type};
-use becalm_launch::restored::is_elsewhere;
+use becalm_launch::restored::{has_been_elsewhere, is_elsewhere};
+use becalm_launch::terms::guarded_settings;
 
 use crate::cluster::Existing;
 
@@ -33,7 +34,7 @@ pub struct Args {
     /// Give up if the backup cannot begin within this long
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
-    /// Let the backup have the values of these settings, which come from files or the environment, and which requests store
+    /// Let the backup have the values of these settings, which come from files or the environment, and which nodes store
     // This lets such a cluster be backed up. It is off because a value may hold a token, which whoever reads the backup would get.
     // Turn it on once the place is fit for that value. There is no gain to measure. See `journal/bugs/2626-backup-has-a-setting.md`.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
@@ -69,8 +70,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// The settings, other than secrets, whose values can get into a cluster's data or its logs. A workflow keeps those that its gateway
-/// had, so that it can be replayed after they have changed.
-fn stored_settings(program: &becalm_ir::Program) -> Vec<&str> {
+/// had, so that it can be replayed after they have changed, and guards keep those of issuers and lifetimes.
+fn stored_settings(program: &becalm_ir::Program) -> Vec<String> {
     let stores = |flow: &&Flow| flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. } | Op::Merge(_)));
     let flows = || program.requests.iter().map(|request| &request.flow).filter(stores);
     let of_calls = flows().flat_map(Flow::all_steps).flat_map(|step| match step.op {
@@ -80,7 +81,26 @@ fn stored_settings(program: &becalm_ir::Program) -> Vec<&str> {
     let of_flows = flows().flat_map(|flow| becalm_ir::expressions(&flow.steps, &flow.end));
     let of_rules = program.rules.iter().flat_map(|rule| rule.merge.expressions());
     let read = program.settings_read_by(of_flows.chain(of_calls).chain(of_rules));
-    read.into_iter().map(|id| &program.settings[id]).filter(|it| it.ty != Type::Secret).map(|it| &*it.name).collect()
+    let read = read.into_iter().map(|id| &program.settings[id]).filter(|it| it.ty != Type::Secret);
+    read.map(|it| it.name.clone()).chain(guarded_settings(program)).collect()
+}
+
+/// The stored settings of `versions`, the newest first, that may have come from a file or the environment. `given` reads the cluster file.
+///
+/// One that the file lacks has its default if the newest or the `served` version declares it. Otherwise an edit has dropped it,
+/// and only `has_been_elsewhere` may know where it came from.
+fn private_settings<'a>(
+    versions: &[becalm_ir::Program],
+    served: &becalm_ir::Program,
+    given: impl Fn(&str) -> Option<&'a SettingValue>,
+    has_been_elsewhere: impl Fn(&str) -> Option<bool>,
+) -> BTreeSet<String> {
+    let is_private = |name: &String| {
+        let is_dropped =
+            given(name).is_none() && versions[0].settings.iter().chain(&served.settings).all(|it| it.name != *name);
+        given(name).is_some_and(is_elsewhere) || has_been_elsewhere(name).unwrap_or(is_dropped)
+    };
+    versions.iter().flat_map(stored_settings).filter(is_private).collect()
 }
 
 impl Source for Args {
@@ -91,19 +111,28 @@ impl Source for Args {
     fn without_secrets(&self, program: &Program) -> Result<(Cluster, Option<String>)> {
         let (mut file, mut secrets) =
             (Cluster::parse(&becalm_cluster::read_text(self.cluster.file()?)?)?, BTreeSet::new());
-        let (mut declared, mut stored) = (BTreeSet::new(), BTreeSet::new());
+        let (mut declared, mut versions) = (BTreeSet::new(), Vec::new());
         for (_, text) in &program.versions {
             let version = becalm_resolve::resolve(text).ok().context("this release cannot read the nodes' program")?;
             secrets.extend(version.settings.iter().filter(|it| it.ty == Type::Secret).map(|it| it.name.clone()));
-            stored.extend(stored_settings(&version).into_iter().map(String::from));
-            declared.extend(version.settings.into_iter().map(|it| it.name));
+            declared.extend(version.settings.iter().map(|it| it.name.clone()));
+            versions.push(version);
         }
-        stored.retain(|name| file.settings.get(name).is_some_and(is_elsewhere));
+        // What a version has stored outlasts its code.
+        versions.extend(program.history.iter().filter_map(|(_, text)| becalm_resolve::resolve(text).ok()));
+        let served = &versions[program.versions.iter().position(|it| it.0 == program.serves).unwrap_or(0)];
+        let dir = self.cluster.file()?.with_file_name("");
+        let stored = private_settings(
+            &versions,
+            served,
+            |name| file.settings.get(name),
+            |name| has_been_elsewhere(&dir, &file, name),
+        );
         let names = Vec::from_iter(stored.iter().map(String::as_str)).join(",");
         ensure!(
             stored.iter().all(|name| self.with_settings.contains(name)),
-            "nothing was copied, because the backup would have the values of settings that come from files or the environment: \
-             requests store them, and a workflow cannot go on without them. If whoever can read {} may know them, add \
+            "nothing was copied, because the backup would have the values of settings that come, or may have come, from files or the environment: \
+             the nodes store them, and may keep them after an edit. If whoever can read {} may know them, add \
              --with-settings {names}",
             self.to
         );
@@ -114,7 +143,7 @@ impl Source for Args {
                 *value = SettingValue::File { file: name.into() };
             }
         }
-        let of_up = becalm_launch::restored::memory_of(&self.cluster.file()?.with_file_name(""), &secrets, &mut file)?;
+        let of_up = becalm_launch::restored::memory_of(&dir, &secrets, &mut file)?;
         Ok((file, of_up))
     }
 }
@@ -130,5 +159,33 @@ fn a_setting_is_stored_if_a_request_that_stores_anything_reads_it() {
         request mark(order: Text) = POST "/{order}"  mark |> merge tagged(order) into tags[order] |> reply {}
         request greet() = GET "/"  greet |> reply greeting"#,
     );
-    assert_eq!(BTreeSet::from_iter(stored_settings(&program.unwrap())), ["hook", "tag"].into());
+    assert_eq!(BTreeSet::from_iter(stored_settings(&program.unwrap())), ["hook", "tag"].map(String::from).into());
+}
+
+#[test]
+fn the_settings_of_issuers_and_lifetimes_are_stored() {
+    let program = becalm_resolve::resolve(
+        r#"setting issuer: Text  setting audience: Text  setting keys: Secret  setting kept: Int(1..9)
+        token Member signed by keys from issuer for audience
+        role Desk by user: Text, replicas 3  state seen at Desk: Flag expires after kept days at Desk ordered "a race"
+        request mine(user: Text from "sub") = PUT "/" bearer Member  mine |> merge true into seen[user] |> reply {}"#,
+    );
+    assert_eq!(BTreeSet::from_iter(stored_settings(&program.unwrap())), ["issuer", "kept"].map(String::from).into());
+}
+
+#[test]
+fn a_stored_setting_that_an_edit_has_dropped_is_private_unless_it_is_known_not_to_be() {
+    let versions = ["new", "old"].map(|name| {
+        let text = format!(
+            r#"setting {name}: Text = "a"  role Desk by id: Text, replicas 3  state tags at Desk: Set<Text>
+            request mark(id: Text) = POST "/{{id}}"  mark |> merge {name} into tags[id] |> reply {{}}"#
+        );
+        becalm_resolve::resolve(&text).unwrap()
+    });
+    let private = |given: Option<&SettingValue>, has_been_elsewhere: Option<bool>| {
+        Vec::from_iter(private_settings(&versions, &versions[0], |_| given, |_| has_been_elsewhere)).join(",")
+    };
+    let (plain, elsewhere) = (SettingValue::Text("a".into()), SettingValue::Env { env: "A".into() });
+    assert_eq!([private(None, None), private(None, Some(false)), private(Some(&plain), None)], ["old", "", ""]);
+    assert_eq!([private(Some(&elsewhere), None), private(Some(&plain), Some(true))], ["new,old", "new,old"]);
 }

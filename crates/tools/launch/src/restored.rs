@@ -60,6 +60,14 @@ pub fn is_elsewhere(value: &SettingValue) -> bool {
     matches!(value, SettingValue::File { .. } | SettingValue::Env { .. })
 }
 
+/// Whether this setting has ever been kept out of the folder's cluster file, if that is known. `up` leaves such a value's file in
+/// place, but a restore does not bring it back.
+pub fn has_been_elsewhere(dir: &Path, cluster: &Cluster, name: &str) -> Option<bool> {
+    let file = dir.join(secret_file(name));
+    let has_a_file = file.exists() || file.with_extension(SettingValue::VERBATIM).exists();
+    (dir.join(past::FILE).exists() && (has_a_file || cluster.restore.is_none())).then_some(has_a_file)
+}
+
 /// A folder that is being restored.
 pub struct Restoring {
     /// That of an earlier attempt, if there was one.

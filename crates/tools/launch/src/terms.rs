@@ -29,6 +29,12 @@ pub(crate) fn terms_of(source: Source) -> Terms {
     Terms { version: becalm_emit::version(source), all: durations(program).into_iter().chain(of_requests).collect() }
 }
 
+/// The settings whose values the nodes keep in their guards.
+pub fn guarded_settings(program: &Program) -> Vec<String> {
+    let of_requests = program.requests.iter().flat_map(|request| tokens(program, request));
+    durations(program).into_iter().chain(of_requests).filter_map(|term| Some(term.setting?.0)).collect()
+}
+
 fn unfilled(program: &Program, setting: SettingId) -> Option<(String, String)> {
     Some((program.settings[setting].name.clone(), String::new()))
 }
