@@ -18,3 +18,9 @@ An edit stops no workflow, and an export leaves out the units that are held. Not
 
 ## Wrong guesses
 A check in `send` alone is not enough: the last workflow can end between the export and that check. And `export` cannot just refuse, since a wait may last for a year, and most exports are no copies.
+
+## The first fix refused too much
+A second independent test found two regressions.
+
+- **`export` failed while the workflows' shard had no majority** (`export_needs_the_coordinated_tier`), although its state was whole. A count that fails now only marks the lines. It waits for `--wait`, or for 2 s if a node is down. The test is `an_export_goes_on_as_unsettled_if_the_workflows_cannot_be_counted`.
+- **A workflow that waited for 300 days, with no merge left, barred the copy of a set** (`backfill_waits_for_a_workflow_that_has_nothing_left_to_store`). The count knows a workflow's version, and not its step. `--despite-workflows` lets a copy go on. It excludes `--values-are-final`, so every copy that it allows can be run again. The test is `an_unsettled_line_is_copied_only_despite_workflows_and_then_counts_nothing`.

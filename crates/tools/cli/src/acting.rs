@@ -18,7 +18,7 @@ use crate::rollout::Running;
 /// How long to wait for a count that a command cannot do without. A new leader must first read its suspended workflows.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// How long to wait for one that can only rule versions out.
-const BRIEF_PATIENCE: Duration = Duration::from_secs(2);
+pub const BRIEF_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The versions that can still act, the newest first. After a rollback, only the newest has every field of the stored values.
 pub fn versions(running: &Running) -> Result<Vec<Loaded>> {
@@ -57,7 +57,7 @@ fn workflows_of(program: &Program) -> BTreeSet<Version> {
 }
 
 /// Whether a version that not every node serves may yet change this state, so that a copy of it made now could lack something.
-pub fn may_be_changed_by_another_version(running: &Running, table: TableId) -> Result<bool> {
+pub fn may_be_changed_by_another_version(running: &Running, table: TableId, patience: Duration) -> Result<bool> {
     let (served, mut of_served, mut writers) = (running.served(), BTreeSet::new(), BTreeSet::new());
     for version in carried(running) {
         let program = running.load(version)?.program;
@@ -70,20 +70,20 @@ pub fn may_be_changed_by_another_version(running: &Running, table: TableId) -> R
             of_served.extend(workflows_of(&program));
         }
     }
-    has_any_workflow(running, &(&writers - &of_served))
+    has_any_workflow(running, &(&writers - &of_served), patience)
 }
 
 /// Whether any workflow in flight may yet change this state, whatever its version.
-pub fn may_be_changed_by_a_workflow(running: &Running, table: TableId) -> Result<bool> {
+pub fn may_be_changed_by_a_workflow(running: &Running, table: TableId, patience: Duration) -> Result<bool> {
     let mut writers = BTreeSet::new();
     for version in carried(running) {
         writers.extend(workflows_changing(&running.load(version)?.program, table));
     }
-    has_any_workflow(running, &writers)
+    has_any_workflow(running, &writers, patience)
 }
 
-fn has_any_workflow(running: &Running, versions: &BTreeSet<Version>) -> Result<bool> {
-    Ok(!versions.is_empty() && !running.admin.workflow_versions(PATIENCE)?.is_disjoint(versions))
+fn has_any_workflow(running: &Running, versions: &BTreeSet<Version>, patience: Duration) -> Result<bool> {
+    Ok(!versions.is_empty() && !running.admin.workflow_versions(patience)?.is_disjoint(versions))
 }
 
 /// The versions of the workflows of each request that can change this state after a `once`.

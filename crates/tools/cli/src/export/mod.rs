@@ -42,6 +42,15 @@ pub struct Args {
     wait: u32,
 }
 
+/// Why an export is unsettled, if it is. Workflows may be in shards that are down, which must not keep an operator from saving a state.
+fn doubt(may_be_changed: Result<bool>, state: &str) -> Option<String> {
+    let doubt = format!("another version of the program may yet change `{state}`");
+    match may_be_changed {
+        Ok(may) => may.then_some(doubt),
+        Err(error) => Some(format!("{doubt}, for all that is known ({error:#})")),
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
@@ -53,12 +62,14 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     // This comes before the first key is read, since a workflow may change a key after that, and end before anyone asks.
-    let is_unsettled = acting::may_be_changed_by_another_version(&Running::even_while_moving(&admin)?, state.table)?;
-    if is_unsettled {
+    let (running, patience) = (Running::even_while_moving(&admin)?, Duration::from_secs(args.wait.into()));
+    let are_all_up = running.nodes.len() >= cluster.nodes.iter().filter(|it| !it.is_retired).count();
+    let for_the_count = if are_all_up { patience } else { acting::BRIEF_PATIENCE };
+    let doubt = doubt(acting::may_be_changed_by_another_version(&running, state.table, for_the_count), &state.name);
+    let is_unsettled = doubt.is_some();
+    if let Some(doubt) = doubt {
         eprintln!(
-            "note: another version of the program may yet change `{}`, so each line has `\"{UNSETTLED}\":true`, and `becalm send` \
-             will not copy it",
-            state.name
+            "note: {doubt}, so each line has `\"{UNSETTLED}\":true`, and `becalm send` copies it only with --despite-workflows"
         );
     }
 
@@ -83,7 +94,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(_) => "the cluster has a value that this version cannot read whole: leave out `--program`",
         None => "the cluster has a value that is not of the state's type",
     };
-    let (patience, mut moved_at, mut frozen) = (Duration::from_secs(args.wait.into()), Instant::now(), Vec::new());
+    let (mut moved_at, mut frozen) = (Instant::now(), Vec::new());
     while progress.hash < END_OF_EXPORT {
         let cluster = args.cluster.load()?;
         let admin = Admin::new(&cluster, TIMEOUT)?;
@@ -141,4 +152,11 @@ pub fn run(args: Args) -> Result<()> {
     output.map_or(Ok(()), Output::finish)?;
     eprintln!("Keys of `{}` that were exported: {}.", state.name, progress.keys);
     Ok(())
+}
+
+#[test]
+fn an_export_goes_on_as_unsettled_if_the_workflows_cannot_be_counted() {
+    let uncounted = doubt(Err(anyhow::anyhow!("no majority")), "notes");
+    assert!(uncounted.is_some_and(|it| it.contains("`notes`") && it.contains("no majority")));
+    assert!(doubt(Ok(true), "notes").is_some() && doubt(Ok(false), "notes").is_none());
 }

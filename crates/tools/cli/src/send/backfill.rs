@@ -31,6 +31,11 @@ pub struct Args {
     // version that serves can change the state. There is no gain to measure. See `journal/send.md`.
     #[arg(long, requires = "export_of")]
     pub values_are_final: bool,
+    /// Copy that export although workflows may yet change the state. What they add needs another export and another run
+    // This lets a set be copied while an old workflow waits for months. It is off because the copy may then lack something. Turn it
+    // on if those workflows have nothing left to store. There is no gain to measure. See `journal/bugs/2628-moved-counter.md`.
+    #[arg(long, requires = "export_of", conflicts_with = "values_are_final")]
+    pub despite_workflows: bool,
     /// The lines have `key` and `value`, but do not come from `becalm export`
     #[arg(long, conflicts_with = "export_of")]
     pub not_an_export: bool,
@@ -39,6 +44,8 @@ pub struct Args {
 pub struct Backfill {
     /// Whether only a sealed key may be sent.
     needs_a_seal: bool,
+    /// Without `--values-are-final`, whatever is sent can be sent again from a later export.
+    accepts_unsettled: bool,
 }
 
 /// The variables whose values another export may change, each with the lattice that it is all of, if it is one.
@@ -55,16 +62,19 @@ impl Args {
 
     /// An edit does not stop the workflows in flight, and whatever they store after the export would be missing from the copy.
     pub fn check_workflows(&self, program: &Program, cluster: &Cluster) -> Result<()> {
-        let Some(State { name, table, .. }) = self.state(program)? else { return Ok(()) };
+        let Some(State { name, table, .. }) = self.state(program)?.filter(|_| !self.despite_workflows) else {
+            return Ok(());
+        };
         let admin = Admin::new(cluster, TIMEOUT)?;
         let may_be_changed = match self.values_are_final {
             true => acting::may_be_changed_by_a_workflow,
             false => acting::may_be_changed_by_another_version,
         };
         ensure!(
-            !may_be_changed(&Running::even_while_moving(&admin)?, *table)?,
+            !may_be_changed(&Running::even_while_moving(&admin)?, *table, acting::PATIENCE)?,
             "nothing was sent, because workflows that may yet change `{name}` are in flight. `becalm workflows` lists them. \
-             Once they have ended, export it again"
+             Once they have ended, export it again{}",
+            if self.values_are_final { "" } else { ". To copy what it has so far, give --despite-workflows" }
         );
         Ok(())
     }
@@ -103,14 +113,14 @@ impl Args {
                 source = source.name
             );
         }
-        Ok(Some(Backfill { needs_a_seal: counted.is_some() }))
+        Ok(Some(Backfill { needs_a_seal: counted.is_some(), accepts_unsettled: self.despite_workflows }))
     }
 }
 
 impl Backfill {
     pub fn check(&self, row: &Object) -> Result<()> {
         ensure!(
-            !row.has(UNSETTLED),
+            self.accepts_unsettled || !row.has(UNSETTLED),
             "it was exported while another version of the program could still change its state, so export that again"
         );
         ensure!(
@@ -265,4 +275,21 @@ fn field<'p>(lattice: &'p Lattice, name: &str) -> Option<&'p Lattice> {
         Lattice::Map(_, inner) => Some(inner),
         _ => None,
     }
+}
+
+#[test]
+fn an_unsettled_line_is_copied_only_despite_workflows_and_then_counts_nothing() {
+    let program = r#"role Book by account: Text, replicas 3
+        state notes at Book: Set<Text>  state copies at Book: Set<Text>  state total at Book: Counter
+        request copy(account: Text, value: Set<Text>) = PUT "/copies/{account}"
+        request tally(account: Text, value: Set<Text>) = PUT "/totals/{account}"
+        copy |> merge it into copies[account] for it in value |> reply {}
+        tally |> merge count(value) into total[account] by account |> reply {}"#;
+    let is_sent = |words: &str| {
+        let rows = super::tests::rows_of(program, words, r#"{"key":"ada","value":["lent"],"unsettled":true}"#);
+        rows.map(|rows| rows[0].call.is_ok())
+    };
+    assert_eq!(is_sent("copy --export-of notes"), Ok(false));
+    assert_eq!(is_sent("copy --export-of notes --despite-workflows"), Ok(true));
+    assert!(is_sent("tally --export-of notes --despite-workflows").is_err_and(|it| it.contains("count it again")));
 }
