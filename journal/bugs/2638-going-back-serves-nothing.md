@@ -14,3 +14,6 @@ The steps now have `prepare --moved`, and are only for a cluster that has served
 
 ## The test
 None of its own. The script passes with that step added, going back to 0.5.0.
+
+## The steps did not work under `up`
+A second independent test (`upgrade_from_0_6`) put back the data and the anchors, and 0.6.0's `up` said that `up.toml` was damaged: that file has a new field. With the whole folder put back, `up --moved` listed all 28 workflows. The manual now gives those steps, which hold whatever else a release writes in the folder.
