@@ -87,8 +87,10 @@ struct State {
     ledger: Ledger,
     jobs: BTreeMap<Job, Progress>,
     /// How each job failed when it was last done, so that the log does not repeat that.
-    job_failures: BTreeMap<Job, Failures>,
+    job_failures: BTreeMap<Job, String>,
     departures: BTreeMap<Generation, Departure>,
+    /// When the replica of each open move failed to give its image.
+    image_failures: BTreeMap<Generation, Failures>,
     /// The verdicts that could not be saved. Such a one may yet have reached the disk, so the other is never given.
     unsaved_verdicts: BTreeMap<Generation, Verdict>,
     /// See [`messages::Request::Moved`].
@@ -106,12 +108,9 @@ struct State {
     changes: u64,
 }
 
-/// A job's failures since it last succeeded.
-#[derive(Clone)]
 struct Failures {
     first: Instant,
     last: Instant,
-    error: String,
 }
 
 impl Failures {
@@ -142,6 +141,7 @@ impl Agent {
             jobs: BTreeMap::new(),
             job_failures: BTreeMap::new(),
             departures: BTreeMap::new(),
+            image_failures: BTreeMap::new(),
             stopped: BTreeSet::new(),
             being_deleted: None,
             retained: BTreeSet::new(),
@@ -265,10 +265,8 @@ impl Agent {
         self.spawn("agent-job", move |agent| {
             if let Err(error) = work(agent) {
                 let error = format!("{error:#}");
-                let (now, earlier) = (Instant::now(), agent.state().job_failures.get(&job).cloned());
-                let first = earlier.as_ref().map_or(now, |it| it.first);
-                agent.state().job_failures.insert(job, Failures { first, last: now, error: error.clone() });
-                if earlier.is_none_or(|it| it.error != error) {
+                let earlier = agent.state().job_failures.insert(job, error.clone());
+                if earlier.is_none_or(|it| it != error) {
                     agent.log(&error);
                 }
                 agent.state().jobs.insert(job, Progress { error: Some(error), ..Progress::default() });

@@ -101,7 +101,7 @@ pub struct Report {
     /// Those of its nodes that answer.
     pub nodes: BTreeMap<NodeId, Standing>,
     pub jobs: Vec<(Job, Progress)>,
-    /// The jobs that keep failing.
+    /// The moves from this machine that keep failing because the replica cannot give a sound image.
     #[serde(default)]
     pub failing: Vec<Job>,
 }

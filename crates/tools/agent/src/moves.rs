@@ -5,13 +5,13 @@
 //! ever runs again, and the other replicas see no more than a restart.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, DRAIN_LIMIT, Generation, Handover, Machine, Map, Move, Order, Verdict};
-use becalm_disk::image::{Image, ImageFile, Manifest, Receiver};
+use becalm_disk::image::{self, Image, ImageFile, Manifest, Receiver, SendError};
 use becalm_node::{NodeId, Position};
 use becalm_operate::admin::{Admin, TIMEOUT};
 
@@ -19,7 +19,7 @@ use crate::inspection::Remote;
 use crate::messages::{Job, Offer, Request};
 use crate::plan::{Fitness, Port};
 use crate::throttle::Throttled;
-use crate::{Agent, State, folders, heirs, plan};
+use crate::{Agent, Failures, State, folders, heirs, plan};
 
 /// The destination fetches tails until one takes no longer than this, or it has fetched this many.
 const QUICK_TAIL: Duration = Duration::from_millis(300);
@@ -43,6 +43,15 @@ impl Departure {
     }
 }
 
+impl State {
+    /// Notes that a replica could not pin a new image, or that a file of its image is missing, unreadable or damaged. If that
+    /// goes on, the planner gives the replica up. So nothing is noted here that its destination, the network or a peer can cause.
+    fn note_image_failure(&mut self, of: Generation) {
+        let now = Instant::now();
+        self.image_failures.entry(of).or_insert(Failures { first: now, last: now }).last = now;
+    }
+}
+
 impl Agent {
     pub(crate) fn tend_moves(self: &Arc<Self>, map: &Map) -> Result<()> {
         for open in map.moves.iter().filter(|it| it.verdict.is_none()) {
@@ -59,7 +68,7 @@ impl Agent {
                 });
             }
         }
-        let State { departures, cluster, .. } = &mut *self.state();
+        let State { departures, image_failures, cluster, .. } = &mut *self.state();
         let is_open = |generation| {
             cluster.map.as_ref().and_then(|map| map.move_to(generation)).is_some_and(|it| it.verdict.is_none())
         };
@@ -68,6 +77,7 @@ impl Agent {
             Some(&cluster.nodes[id as usize]).is_some_and(|it| !self.hosts(it) && self.storage(it).anchor.exists())
         };
         departures.retain(|&generation, departure| is_open(generation) || is_exposed(departure.node));
+        image_failures.retain(|&generation, _| is_open(generation));
         Ok(())
     }
 
@@ -150,10 +160,16 @@ impl Agent {
     pub(crate) fn offer_image(&self, of: Generation, extends_the_last: bool) -> Result<Offer> {
         let (cluster, node) = self.leaver(&self.state(), of)?;
         let (admin, replica) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[node as usize]);
+        if extends_the_last {
+            // The destination has received a whole image.
+            self.state().image_failures.remove(&of);
+        }
         // The destination replays all of the log since the checkpoint before it serves.
         let image = match extends_the_last {
             true => heirs::pin(&admin, replica, true, None)?,
-            false => heirs::pin_a_new_checkpoint(&admin, replica)?,
+            false => {
+                heirs::pin_a_new_checkpoint(&admin, replica).inspect_err(|_| self.state().note_image_failure(of))?
+            }
         };
         let (manifest, mut state) = (String::from_utf8(image.manifest().encode())?, self.state());
         self.leaver(&state, of)?;
@@ -200,7 +216,18 @@ impl Agent {
         if departure.lock.is_some() {
             departure.deadline = Some(Instant::now() + DESTINATION_TIMEOUT);
         }
-        Ok(departure.image.read(file)?)
+        Ok(departure.image.read(file).inspect_err(|_| state.note_image_failure(of))?)
+    }
+
+    pub(crate) fn send_file(&self, of: Generation, file: &ImageFile, reader: File, to: &mut impl Write) -> Result<()> {
+        match image::send(file, self.throttled(file, reader), to) {
+            Ok(()) => Ok(()),
+            Err(SendError::Destination(error)) => Err(error.into()),
+            Err(SendError::Source(error)) => {
+                self.state().note_image_failure(of);
+                Err(error.into())
+            }
+        }
     }
 
     /// Decides a move, unless that has been done. Returns a map that has the verdict, or no longer has the move.

@@ -1,7 +1,6 @@
 //! The agent's port.
 
 use std::collections::VecDeque;
-use std::io::{BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -67,10 +66,8 @@ impl Agent {
             Request::Verdict { of, ready } => reply(channel, self.give_verdict(of, ready)),
             Request::File { of, file } => match self.open_file(of, &file) {
                 Ok(reader) => {
-                    let file = self.throttled(&file, reader);
                     reply(channel, Ok(()))?;
-                    std::io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut channel.stream)?;
-                    Ok(channel.stream.flush()?)
+                    self.send_file(of, &file, reader, &mut channel.stream)
                 }
                 Err(error) => reply::<()>(channel, Err(error)),
             },
@@ -139,7 +136,12 @@ impl Agent {
             hindrance: state.hindrance.clone(),
             nodes: standings.into_iter().flatten().collect(),
             jobs: state.jobs.iter().map(|(&job, progress)| (job, with_age(progress))).collect(),
-            failing: state.job_failures.iter().filter(|(_, it)| it.persist()).map(|(&job, _)| job).collect(),
+            failing: state
+                .image_failures
+                .iter()
+                .filter(|(_, it)| it.persist())
+                .map(|(&of, _)| Job::Arrival(of))
+                .collect(),
         })
     }
 }

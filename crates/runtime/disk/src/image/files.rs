@@ -103,6 +103,27 @@ impl Write for Summed {
     }
 }
 
+/// Why a file of an image was not sent.
+#[derive(Debug)]
+pub enum SendError {
+    /// The file cannot be read, or is not as its manifest lists it.
+    Source(io::Error),
+    Destination(io::Error),
+}
+
+/// Copies a file of an image, and checks it on the way.
+pub fn send(file: &ImageFile, from: impl Read, to: &mut impl Write) -> Result<(), SendError> {
+    let (mut from, mut buffer) = (from.take(file.bytes), vec![0; STEP_BYTES]);
+    let mut hasher = Xxh3Default::new();
+    while let length @ 1.. = from.read(&mut buffer).map_err(SendError::Source)? {
+        hasher.update(&buffer[..length]);
+        to.write_all(&buffer[..length]).map_err(SendError::Destination)?;
+    }
+    to.flush().map_err(SendError::Destination)?;
+    let path = file.path(Path::new(""));
+    file.check(&path.display(), file.bytes - from.limit(), hasher.digest128()).map_err(SendError::Source)
+}
+
 /// Fails unless the disk has this file of the image in `folder`, as its manifest lists it.
 pub fn verify(file: &ImageFile, folder: &Path) -> io::Result<()> {
     let path = file.path(folder);
@@ -115,4 +136,18 @@ pub fn verify(file: &ImageFile, folder: &Path) -> io::Result<()> {
         reader.consume(length);
     }
     file.check(&path.display(), reader.offset, hasher.digest128())
+}
+
+#[test]
+fn a_failure_to_send_a_file_names_the_side_that_is_at_fault() {
+    let name = super::manifest::Name::Table(1);
+    let file = ImageFile { name, bytes: 5, sum: xxhash_rust::xxh3::xxh3_128(b"sound") };
+    let mut sent = Vec::new();
+    assert!(send(&file, &b"sound"[..], &mut sent).is_ok() && sent == b"sound");
+    assert!(matches!(send(&file, &b"sound"[..], &mut &mut [0; 4][..]), Err(SendError::Destination(_))));
+    for spoilt in ["sOund", "sou"] {
+        assert!(matches!(send(&file, spoilt.as_bytes(), &mut io::sink()), Err(SendError::Source(_))));
+    }
+    let unreadable = File::open(std::env::temp_dir()).unwrap();
+    assert!(matches!(send(&file, unreadable, &mut io::sink()), Err(SendError::Source(_))));
 }

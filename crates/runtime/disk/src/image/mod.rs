@@ -50,6 +50,7 @@ use super::errors::damage;
 use super::files::{read_from_disk, unless_missing};
 use super::migrate;
 pub use draft::Contents;
+pub use files::{SendError, send};
 pub use heir::Heir;
 pub(super) use heir::{LATTICES, keys_of};
 pub use heirs::{HeirFolder, Heirs};

@@ -95,7 +95,7 @@ impl Survey {
         let lags = replicas.iter().filter_map(|&peer| self.standing(map, peer)).any(|it| it.lagging.contains(&id));
         let is_stuck = |it: &Standing| it.is_low_on_space && it.is_checkpointing;
         let fails =
-            |to: &Node| self.report(&to.machine).is_some_and(|it| it.failing.contains(&Job::Arrival(to.generation)));
+            |to: &Node| self.report_on(map, id).is_some_and(|it| it.failing.contains(&Job::Arrival(to.generation)));
         let cannot_be_copied = map.moves.iter().any(|open| open.node == id && fails(&open.to));
         self.report_on(map, id).is_some()
             && (lags || cannot_be_copied || self.standing(map, id).is_none_or(|it| !it.is_sound() || is_stuck(it)))

@@ -56,6 +56,18 @@ fn a_replica_whose_copy_keeps_failing_starts_blank_after_a_minute() {
 }
 
 #[test]
+fn only_the_source_of_a_move_can_say_that_its_replica_cannot_be_copied() {
+    let starts_blank_on_the_word_of = |machine: &str| {
+        let fail = |map: &Map, name: &str, report: &mut Report| {
+            let moves = map.moves.iter().filter(|_| name == machine);
+            report.failing = moves.map(|open| Job::Arrival(open.to.generation)).collect();
+        };
+        seconds_until("starts blank", &mut replacing_m1(|step| matches!(step, Step::Move { .. })), fail).is_some()
+    };
+    assert_eq!(["m1", "m4"].map(starts_blank_on_the_word_of), [true, false]);
+}
+
+#[test]
 fn a_replica_that_cannot_read_its_store_is_not_moved_but_starts_blank() {
     let mut map = replacing_m1(|step| matches!(step, Step::Move { .. }));
     let spoil = |_: &Map, name: &str, report: &mut Report| {
