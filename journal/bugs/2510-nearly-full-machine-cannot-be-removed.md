@@ -10,7 +10,7 @@ For 150 s the move failed with "the disk is nearly full", and the replica never 
 The planner had a list of symptoms by which a replica cannot be moved, and this was not on it. Nor was rot, or a bad block, that only the copy meets.
 
 ## The fix
-The source reports an image that keeps failing (at first [the destination reported any failure](2800-healthy-source-starts-blank.md)), and the replica then counts as ailing. Failures count for as long again as they have lasted, so that a few before a long copy that succeeds do not give the replica up.
+The source reports an image that keeps failing (at first [the destination reported any failure](2840-healthy-source-starts-blank.md)), and the replica then counts as ailing. Failures count for as long again as they have lasted, so that a few before a long copy that succeeds do not give the replica up.
 
 ## The test
 `a_replica_whose_copy_keeps_failing_starts_blank_after_a_minute` and `a_replica_that_cannot_read_its_store_is_not_moved_but_starts_blank`, in `plan/turn_tests.rs`.

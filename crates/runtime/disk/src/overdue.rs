@@ -87,11 +87,7 @@ impl DiskState {
     /// Finds what the node has set aside, and what its machine's agent has staged or kept beside its folder.
     pub(super) fn look_for_other_copies(&self) {
         let data = &self.options.storage.data;
-        let is_of_the_agent = |path: &PathBuf| {
-            let ending = path.extension().and_then(|it| it.to_str()).unwrap_or_default();
-            path.is_dir() && ["staged-", "kept-"].iter().any(|it| ending.starts_with(it))
-        };
-        let beside = data.parent().into_iter().flat_map(paths_in).flatten().filter(is_of_the_agent);
+        let beside = copies_of_the_agent(data).into_iter();
         // Such an anchor stays for as long as the data of a replica that has retired or left.
         let anchors = self.options.storage.anchor.parent().into_iter().flat_map(paths_in).flatten();
         let beside = beside.chain(anchors.filter(|path| path.extension().is_some_and(|it| it == "withdrawn")));
@@ -102,9 +98,35 @@ impl DiskState {
     }
 }
 
+/// The folders that an agent has staged or kept beside a data folder. What it keeps of a mount point is within that.
+fn copies_of_the_agent(data: &Path) -> Vec<PathBuf> {
+    let is_of_the_agent = |path: &PathBuf| {
+        let ending = path.extension().and_then(|it| it.to_str()).unwrap_or_default();
+        ["staged-", "kept-"].iter().any(|it| ending.starts_with(it)) && path.is_dir()
+    };
+    let (beside, others): (Vec<_>, Vec<_>) =
+        data.parent().into_iter().flat_map(paths_in).flatten().partition(is_of_the_agent);
+    let kept_within = |folder: &PathBuf| {
+        let is_kept = |path: &PathBuf| path.file_stem() == folder.file_name() && is_of_the_agent(path);
+        Vec::from_iter(paths_in(folder).into_iter().flatten().filter(is_kept))
+    };
+    beside.into_iter().chain(others.iter().flat_map(kept_within)).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_an_agent_keeps_within_a_mount_point_is_found() {
+        let home = tempfile::tempdir().unwrap();
+        let copies = ["pad-1/pad-1.kept-a", "pad-2/pad-2.kept-b", "pad-3.kept-c"].map(|it| home.path().join(it));
+        let others = ["pad-1/store", "other/thing.kept-d"].map(|it| home.path().join(it));
+        copies.iter().chain(&others).for_each(|folder| std::fs::create_dir_all(folder).unwrap());
+        let mut found = copies_of_the_agent(&home.path().join("pad-1"));
+        found.sort();
+        assert_eq!(found, copies);
+    }
 
     #[test]
     fn each_copy_is_named_once_it_is_too_old() {

@@ -105,7 +105,7 @@ pub fn outdate(storage: &Storage) -> io::Result<()> {
     [&storage.anchor, &withdrawn_anchor(storage)].into_iter().try_for_each(|it| becalm_disk::outdate(&storage.data, it))
 }
 
-fn withdrawn_anchor(storage: &Storage) -> PathBuf {
+pub fn withdrawn_anchor(storage: &Storage) -> PathBuf {
     storage.anchor.with_added_extension("withdrawn")
 }
 
@@ -114,10 +114,18 @@ pub fn is_whole(staged: &Storage) -> bool {
     !matches!(Contents::of(&staged.data), Ok(Contents::Nothing | Contents::Draft))
 }
 
-/// Deletes what is blank or a draft, or is about to be written again from the same sources.
+/// Fails unless staged data can be given the name of this data folder, which has nothing of a replica's.
+pub fn make_way(storage: &Storage) -> io::Result<()> {
+    unless_missing(fs::remove_dir(&storage.data))
+}
+
+/// Deletes what is blank or a draft, or is about to be written again from the same sources. What is kept within it stays.
 pub fn delete(storage: &Storage) -> io::Result<()> {
     unless_missing(fs::remove_file(&storage.anchor))?;
     unless_missing(sync_parent(&storage.anchor))?;
+    if storage.data.read_dir().into_iter().flatten().flatten().any(|entry| is_kept(&entry.path())) {
+        return clear(&storage.data, &[]);
+    }
     unless_missing(fs::remove_dir_all(&storage.data))
 }
 
@@ -193,14 +201,34 @@ pub fn finish_deleting(dir: &Path) -> io::Result<()> {
 
 /// Deletes a replica's data, whose lock the caller holds, and its withdrawn anchor. The proof says nothing of what the replica
 /// had set aside. If there is any such data, it is kept, and this returns where.
-pub fn delete_gently(storage: &Storage, _: &Proof) -> io::Result<Option<PathBuf>> {
-    let founding = if let History::Of(founding) = history(storage)? { Some(founding) } else { None };
-    let spared = becalm_disk::folders_with_other_data(&storage.data, founding)?;
-    let anchor = withdrawn_anchor(storage);
-    unless_missing(fs::canonicalize(&anchor).and_then(fs::remove_file))?;
-    unless_missing(fs::remove_file(&anchor))?;
+pub fn delete_gently(storage: &Storage, proof: &Proof) -> io::Result<Option<PathBuf>> {
+    let spared = other_data(storage)?;
+    delete_withdrawn_anchor(storage, proof)?;
     unless_missing(clear(&storage.data, &spared))?;
     (!spared.is_empty()).then(|| set_aside(storage)).transpose()
+}
+
+/// The folders in which a replica has set aside what its peers may lack.
+fn other_data(storage: &Storage) -> io::Result<Vec<PathBuf>> {
+    let founding = if let History::Of(founding) = history(storage)? { Some(founding) } else { None };
+    becalm_disk::folders_with_other_data(&storage.data, founding)
+}
+
+/// Whether a replica that has been placed here again has the anchor of its earlier stay beside its new one. That does not count
+/// until the folder names its history, nor while the replica has set data aside, to which the old anchor may belong.
+pub fn has_earlier_anchor(storage: &Storage) -> bool {
+    withdrawn_anchor(storage).exists()
+        && storage.anchor.exists()
+        && matches!(history(storage), Ok(History::Of(_)))
+        && other_data(storage).is_ok_and(|it| it.is_empty())
+}
+
+/// If it is a link, this deletes its file too, unless that is also the present anchor's.
+pub fn delete_withdrawn_anchor(storage: &Storage, _: &Proof) -> io::Result<()> {
+    let (anchor, present) = (withdrawn_anchor(storage), fs::canonicalize(&storage.anchor).ok());
+    let delete = |file: PathBuf| if present.as_ref() == Some(&file) { Ok(()) } else { fs::remove_file(file) };
+    unless_missing(fs::canonicalize(&anchor).and_then(delete))?;
+    unless_missing(fs::remove_file(&anchor))
 }
 
 /// Frees a folder's space a little at a time. A file system that tells its device about many freed blocks at once makes
@@ -296,6 +324,18 @@ mod tests {
         promote(home.path(), &[&node]).unwrap();
         let logs = [&own.data, &kept(home.path())[0]].map(|data| fs::read_to_string(data.join("log/1")).unwrap());
         assert_eq!(logs, ["new", "old"]);
+    }
+
+    #[test]
+    fn what_is_kept_within_a_blank_folder_outlives_its_deletion_and_bars_a_move() {
+        let home = tempfile::tempdir().unwrap();
+        let storage = with_data(Storage::under(home.path(), "store-1"), "");
+        let within = storage.data.join("store-1.kept-1");
+        fs::create_dir(&within).and_then(|()| fs::write(within.join("only-copy"), "old")).unwrap();
+        delete(&storage).unwrap();
+        assert!(within.join("only-copy").exists() && !has_any(&storage) && make_way(&storage).is_err());
+        fs::remove_dir_all(within).unwrap();
+        assert!(make_way(&storage).is_ok() && !storage.data.exists());
     }
 
     #[test]

@@ -85,6 +85,12 @@ impl Agent {
         cluster.nodes.iter().zip(0..).filter(|(node, _)| is_leftover(node)).map(|(_, id)| id).collect()
     }
 
+    /// The replicas that have been placed here again beside their retained data, and still have the anchor that went with that.
+    fn returned(&self, cluster: &Cluster) -> Vec<NodeId> {
+        let has_returned = |node: &Node| node.has_disk() && folders::has_earlier_anchor(&self.storage(node));
+        self.living_here(cluster).into_iter().filter(|&id| has_returned(&cluster.nodes[id as usize])).collect()
+    }
+
     /// Asks a node of this machine how it stands, and notes in its folder which history that is of.
     pub(crate) fn standing_of(&self, admin: &Admin, node: &Node) -> Result<Standing> {
         let standing = admin.standing(node)?;
@@ -129,17 +135,25 @@ impl Agent {
         let mut due = self.leftovers(cluster);
         // A replica may have been placed here again, or an operator have deleted its folder.
         let left = due.iter().map(|&id| self.storage(&cluster.nodes[id as usize]).data);
-        let left = BTreeSet::from_iter(left.chain(copies.iter().map(|(_, copy)| copy.data.clone())));
+        let left = left.chain(copies.iter().map(|(_, copy)| copy.data.clone()));
+        let storage = |id: NodeId| self.storage(&cluster.nodes[id as usize]);
+        let returned = self.returned(cluster);
+        let left = BTreeSet::from_iter(left.chain(returned.iter().map(|&id| folders::withdrawn_anchor(&storage(id)))));
         self.state().retained.retain(|folder| left.contains(folder));
         due.retain(|&id| {
             let estate = map.recuts.iter().find_map(|recut| Estate::of_source(map, recut, id));
             !estate.is_some_and(|estate| estate.heirs.iter().any(is_awaited))
         });
-        if !due.is_empty() || !copies.is_empty() || folders::half_deleted(&self.setup.dir).is_some() {
+        if !due.is_empty()
+            || !returned.is_empty()
+            || !copies.is_empty()
+            || folders::half_deleted(&self.setup.dir).is_some()
+        {
             self.begin(Job::Deletion, move |agent| {
                 folders::finish_deleting(&agent.setup.dir).context("cannot delete old data")?;
                 let mut outcomes = Vec::from_iter(due.into_iter().map(|id| agent.dispose_of(id)));
                 agent.state().being_deleted = None;
+                outcomes.extend(returned.into_iter().map(|id| agent.dispose_of_earlier_anchor(id)));
                 outcomes.extend(copies.iter().map(|(id, copy)| {
                     let cluster = agent.cluster();
                     let fate = agent.judge(&cluster, *id, folders::history(copy)?);
@@ -181,6 +195,27 @@ impl Agent {
         state.being_deleted = Some(id);
         drop(state);
         self.carry_out(fate, node, &storage)
+    }
+
+    /// Deletes the earlier anchor of a replica that has returned, or retains it. Returns whether it has gone.
+    fn dispose_of_earlier_anchor(&self, id: NodeId) -> Result<bool> {
+        let cluster = self.cluster();
+        let storage = self.storage(&cluster.nodes[id as usize]);
+        let anchor = folders::withdrawn_anchor(&storage);
+        // No step or replacement may wait for this, since it may itself wait for one.
+        self.state().retained.insert(anchor.clone());
+        // A blank folder needs no proof, but the anchor beside it does.
+        let history @ History::Of(_) = folders::history(&storage)? else { return Ok(false) };
+        let Fate::Superseded(proof) = self.judge(&cluster, id, history) else { return Ok(false) };
+        // The replica may have left again meanwhile. No anchor is withdrawn while the state is locked.
+        let mut state = self.state();
+        let is_unchanged = state.cluster.nodes[id as usize].generation == cluster.nodes[id as usize].generation;
+        if !is_unchanged || !self.returned(&state.cluster).contains(&id) {
+            return Ok(false);
+        }
+        let deleted = folders::delete_withdrawn_anchor(&storage, &proof);
+        state.retained.remove(&anchor);
+        deleted.with_context(|| format!("cannot delete {}", anchor.display())).map(|()| true)
     }
 
     /// Asks the successors of a replica what is to become of its data.

@@ -89,6 +89,8 @@ impl Agent {
         } else {
             let own = self.storage(to);
             ensure!(!folders::has_any(&own), "{} still has what it left here earlier", own.data.display());
+            let in_the_way = || format!("{} is in the way: unmount it, or move it elsewhere", own.data.display());
+            folders::make_way(&own).with_context(in_the_way)?;
             self.map().iter().try_for_each(|map| self.agents.ask(source, &Request::Learn(Map::clone(map).into())))?;
             let mut receiver = Receiver::open(&staged.data)?;
             let mut fetch = |request: Request| {

@@ -125,3 +125,25 @@ fn what_a_replica_had_set_aside_outlives_the_rest_of_its_folder() {
         );
     }
 }
+
+#[test]
+fn the_earlier_anchor_of_a_replica_that_has_returned_goes_unless_it_has_set_data_aside() {
+    let home = tempfile::tempdir().unwrap();
+    let storage = Storage::under(home.path(), "store-1");
+    storage.prepare().and_then(|_| folders::withdraw_anchor(&storage)).unwrap();
+    std::fs::create_dir(storage.data.join("log"))
+        .and_then(|()| std::fs::write(storage.data.join("log/1"), "data"))
+        .unwrap();
+    folders::note_history(&storage, FIRST).unwrap();
+    assert!(!folders::has_earlier_anchor(&storage), "it has yet to return");
+    let damaged = storage.data.join("damaged");
+    std::fs::create_dir_all(damaged.join("1/log"))
+        .and_then(|()| std::fs::write(damaged.join("1/log/1"), "data"))
+        .unwrap();
+    storage.prepare().unwrap();
+    assert!(!folders::has_earlier_anchor(&storage));
+    std::fs::remove_dir_all(damaged).unwrap();
+    assert!(folders::has_earlier_anchor(&storage));
+    folders::delete_withdrawn_anchor(&storage, &Proof(())).unwrap();
+    assert!(storage.anchor.exists() && !folders::withdrawn_anchor(&storage).exists());
+}

@@ -1,4 +1,4 @@
-# 2800. The healthy source of a move is given up for another's fault
+# 2840. The healthy source of a move is given up for another's fault
 
 ## Who found it
 An independent test of the fix of bug 2510: `bad_destination_costs_a_healthy_replica` and `five_replicas_lose_a_healthy_one_beside_a_dead_one`. No release had it.
