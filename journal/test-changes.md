@@ -1807,7 +1807,7 @@ The reasons are their authors'.
 | `a_client_that_leaves_is_reported_…`, `a_reload_that_closely_follows_…` | Streams no longer count in a balancer's limit, and there are twice the backends | [2709](bugs/2709-live-reads-upset-haproxy.md) |
 | The live reads of `live.rs` and `trials.rs` | A 503 may be a first event, and not a status | [2708](bugs/2708-passing-failure-ends-a-live-read.md) |
 | `faults/haproxy.rs` | It follows the new `timeout check` | [2710](bugs/2710-haproxy-misjudges-gateways.md) |
-| `a_service_that_takes_no_connections_…` | **It failed, and was changed.** Its calls have 200 s, and not 100, and each must be heard within 60 s of the service's return | Its outage was counted in ticks, and a slightly longer one fails without the change too ([2740](bugs/2740-a-backlog-keeps-its-entries-long.md#test)) |
+| `a_service_that_takes_no_connections_…` | **It failed, and was changed.** Its calls have 200 s, and not 100, and each must be heard within 43 s of the service's return | Its outage was counted in ticks, and a slightly longer one fails without the change too ([2740](bugs/2740-a-backlog-keeps-its-entries-long.md#test)) |
 | `the_replicas_of_a_large_value_…` | It is no longer expected to fail, and runs five times as long | 2740 |
 | `a_surge_of_impatient_clients_…`, which is expected to fail | It goes on to further seeds | Since 2740 its three no longer show [153](bugs/153-latency-after-a-surge.md), at which nothing was aimed |
 
@@ -1825,8 +1825,11 @@ Testers who wrote none of these changes, or of those in the section before, gave
 | `after_a_goaway_…`; the checker's `services.rs` | Inverted by the fix, and as exact; stricter |
 | `audits_of_keys.rs`, `certificates.rs`, and the scripted tests' helpers | As strict |
 | `planted.rs` | The two bugs that it skips are new, and have a stricter test of their own |
-| `a_service_that_takes_no_connections_…` | **Looser.** The old one did depend on the outage's length, but it gave the first calls about 42 s from the service's return, and not 60. The tester asked for 43 |
+| `a_service_that_takes_no_connections_…` | **Looser.** The old one did depend on the outage's length, but it gave the first calls about 42 s from the service's return, and not 60. The tester asked for 43, which it now has |
 | `the_replicas_of_a_large_value_…`; `a_surge_of_impatient_clients_…` | Stricter; acceptable, since its assertion is the same and it keeps its old seeds |
 | `events.rs`, `capacity.rs`, `live.rs`, `problems.rs` | Stricter |
 | `trials.rs`, `trials.py`, `balancer.rs`, `haproxy.rs` | As strict |
-| The fixtures' harness | **Slightly weaker.** `--served` and `--despite-errors` are always given, so any other new error in a fixture's program passes too |
+| The fixtures' harness | **Slightly weaker.** `--served` and `--despite-errors` are always given, so any other new error in a fixture's program passed too. The harness now also checks the text with its 402 marked |
+
+Two tests of this release changed with the second fixes, and no independent test has judged them. `a_failure_that_may_pass_…` now expects comments where it expected silence ([2708](bugs/2708-passing-failure-ends-a-live-read.md)). `a_leader_that_drains_logs_the_answers_…` looks at 2.8 s and not 3 ([2784](bugs/2784-handover-holds-back-all-calls.md)).
+`a_checkout_sends_and_logs_no_more_bytes_…` failed by 3 bytes, for a new flag in each header. The test stayed, and two flags now share a byte.

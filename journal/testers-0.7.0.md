@@ -27,11 +27,13 @@ Four more testers then read the fixes, as of e101620d, and tried to break them. 
 | Part | New bugs of the fixes | Cases that the fixes had left | What held |
 | --- | --- | --- | --- |
 | Edits, pages and the checker | Harmless texts and edits were refused: [2543](bugs/2543-second-kept-version.md), [2546](bugs/2546-harmless-edits-were-refused.md), and the first fixes of [2663](bugs/2663-loop-hides-a-paged-field.md) and [2665](bugs/2665-length-of-a-wait-allows-check-then-act.md) | [2544](bugs/2544-constants-that-move.md), [2545](bugs/2545-shared-increment-after-a-once.md) and [2547](bugs/2547-consent-waived-harm-to-stored-facts.md), which lost or doubled increments | Pages on a cluster that 0.6.0 had filled. A trivial edit of each of its programs |
-| The store and the agents | [2780](bugs/2780-failed-copy-costs-a-healthy-replica.md), [2781](bugs/2781-going-back-leaves-a-withdrawn-anchor.md), [2782](bugs/2782-kept-folder-in-a-mount-point-hides-erased-bytes.md) | [2783](bugs/2783-move-onto-a-mount-point.md) | 43 kills under load, erasures and backups. A backup of 0.6.0 with 256 runs opened, though no note was read back |
+| The store and the agents | [2840](bugs/2840-healthy-source-starts-blank.md), [2841](bugs/2841-withdrawn-anchor-stays.md), [2842](bugs/2842-mount-points.md) | [2842](bugs/2842-mount-points.md) | 43 kills under load, erasures and backups. A backup of 0.6.0 with 256 runs opened, though no note was read back |
 | Calls and times | [2784](bugs/2784-handover-holds-back-all-calls.md) | None | None of 1,200 charged checkouts was declined, through drains, kills and pauses. None of 4,849 timers ended early, through 135 faults |
 | The operator's tools | [2787](bugs/2787-export-needs-the-workflows-shard.md), [2788](bugs/2788-resume-names-the-wrong-once.md), [2789](bugs/2789-going-back-under-up.md) | [2785](bugs/2785-forgotten-request-takes-another-arm.md), [2786](bugs/2786-backup-still-has-private-settings.md) | The upgrade from 0.6.0, on machines and under `up`, with calls and waits in flight. Counts of workflows through splits and merges |
-| `send` | Nine. A gateway's 401 passed for a stored answer, and one bad row could reject all that followed | A shifted row was overtaken | |
-| The edge | Three. A webhook's file of comments stopped a gateway's start | None | |
+| `send` | Nine, in [2820](bugs/2820-send-misjudged-who-had-refused.md) and [2821](bugs/2821-send-rejected-rows-that-shared-no-key.md) | [2822](bugs/2822-send-trusted-the-key-of-a-shifted-row.md) | 104 variants of files showed no misreading |
+| The edge | Three: in [2703](bugs/2703-half-written-secret-counts.md) and [2708](bugs/2708-passing-failure-ends-a-live-read.md), and a secret with `#` and a space, which is now an upgrade step | None | The upgrade steps, on HAProxy's files of 0.6.0. Deliveries of 8 MiB |
+
+These were then fixed, as their pages say. No further independent test has tried those second fixes.
 
 ## Verdicts on old suspicions
 These had only been read, and never run. The K numbers are those of the testers' list, and not of [known-faults.md](known-faults.md).

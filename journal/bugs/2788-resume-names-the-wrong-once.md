@@ -1,11 +1,9 @@
 # 2788. `reconcile list` names the wrong `once`
 
-An independent test of the fixes found it, and **it is open.** It came with the fix of [2622](2622-resume-overlooks-waits.md).
+An independent test of the fixes found it. It came with the fix of [2622](2622-resume-overlooks-waits.md).
 
 **Seen.** An edit had put a `once` before two others. The printed commands barred each file at another `once`, and `resume` still refused, which invites a waiver.
 
 **Cause.** A need is numbered by its own version, and `bar` counts in the newest.
 
-**Direction.** Name a need by the newest version that has its step.
-
-**Test.** [`resume_names_the_wrong…`](../../verify/bugs/tools/resume_names_the_wrong_once.py) is expected to fail.
+**Fix and test.** They are with the first fix, in [2622](2622-resume-overlooks-waits.md).

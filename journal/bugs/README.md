@@ -557,7 +557,7 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2542 | [Any rule stood in for a direct merge into a flag](2542-rule-stands-in-for-a-flag.md) | Fixed |
 | 2543 | [A second `--keep` had a served edit judged again](2543-second-kept-version.md) | Fixed |
 | 2544 | [Constants could still move between arms, or from a retired request](2544-constants-that-move.md) | Fixed in part |
-| 2545 | [An increment that several workflows make could still change after a `once`](2545-shared-increment-after-a-once.md) | Fixed |
+| 2545 | [An increment that several workflows make could still change after a `once`](2545-shared-increment-after-a-once.md) | Fixed in part |
 | 2546 | [Harmless edits were refused, whatever the operator accepted](2546-harmless-edits-were-refused.md) | Fixed |
 | 2547 | [Consent to repeats still waived three harms to stored facts](2547-consent-waived-harm-to-stored-facts.md) | Fixed in part |
 | 2560 | [A routine GOAWAY froze carts](2560-routine-goaway-freezes-carts.md) | Fixed |
@@ -648,13 +648,15 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2777 | [After a forced recovery, a take hangs while `status` passes](2777-recovered-take-hangs.md) | **Open** |
 | 2778 | [An add that is acknowledged after a recovery can be missing from its order](2778-add-after-a-recovery-misses-its-order.md) | **Open** |
 | 2779 | [A gateway whose zone is cut off stays ready](2779-cut-off-gateway-stays-ready.md) | **Open** |
-| 2780 | [A copy that fails for another's fault costs a healthy replica](2780-failed-copy-costs-a-healthy-replica.md) | **Open** |
-| 2781 | [Going back to a machine leaves a withdrawn anchor for good](2781-going-back-leaves-a-withdrawn-anchor.md) | **Open** |
-| 2782 | [A folder that is kept within a mount point hides erased bytes](2782-kept-folder-in-a-mount-point-hides-erased-bytes.md) | **Open** |
-| 2783 | [A move onto a mount point leaves the replica down](2783-move-onto-a-mount-point.md) | **Open** |
-| 2784 | [A handover holds back all of a group's calls for seconds](2784-handover-holds-back-all-calls.md) | **Open** |
-| 2785 | [A forgotten request takes another arm, and `resume` asks for no bar](2785-forgotten-request-takes-another-arm.md) | **Open** |
-| 2786 | [A backup can still have a private setting](2786-backup-still-has-private-settings.md) | **Open** |
-| 2787 | [An export needs the workflows' shard, and a backfill waits for idle workflows](2787-export-needs-the-workflows-shard.md) | **Open** |
-| 2788 | [`reconcile list` names the wrong `once`](2788-resume-names-the-wrong-once.md) | **Open** |
-| 2789 | [The manual's way back does not work under `up`](2789-going-back-under-up.md) | **Open** |
+| 2784 | [A handover holds back all of a group's calls for seconds](2784-handover-holds-back-all-calls.md) | Fixed in part |
+| 2785 | [A forgotten request takes another arm, and `resume` asks for no bar](2785-forgotten-request-takes-another-arm.md) | Fixed |
+| 2786 | [A backup can still have a private setting](2786-backup-still-has-private-settings.md) | Fixed in part |
+| 2787 | [An export needs the workflows' shard, and a backfill waits for idle workflows](2787-export-needs-the-workflows-shard.md) | Fixed |
+| 2788 | [`reconcile list` names the wrong `once`](2788-resume-names-the-wrong-once.md) | Fixed |
+| 2789 | [The manual's way back does not work under `up`](2789-going-back-under-up.md) | Fixed in the manual |
+| 2820 | [`send` took a gateway's 401 for the program's, and a fixed claim for a changing one](2820-send-misjudged-who-had-refused.md) | Fixed |
+| 2821 | [`send` rejected good rows, and sent others one at a time](2821-send-rejected-rows-that-shared-no-key.md) | Fixed |
+| 2822 | [`send` trusted the key of a row whose cells had shifted](2822-send-trusted-the-key-of-a-shifted-row.md) | Fixed in part |
+| 2840 | [The healthy source of a move is given up for another's fault](2840-healthy-source-starts-blank.md) | Fixed |
+| 2841 | [A replica that returns leaves its withdrawn anchor for good](2841-withdrawn-anchor-stays.md) | Fixed |
+| 2842 | [A data folder that is a mount point hides erased bytes, and stops a replica that moves onto it](2842-mount-points.md) | Fixed in part |
