@@ -1832,4 +1832,4 @@ Testers who wrote none of these changes, or of those in the section before, gave
 | The fixtures' harness | **Slightly weaker.** `--served` and `--despite-errors` are always given, so any other new error in a fixture's program passed too. The harness now also checks the text with its 402 marked |
 
 Two tests of this release changed with the second fixes, and no independent test has judged them. `a_failure_that_may_pass_…` now expects comments where it expected silence ([2708](bugs/2708-passing-failure-ends-a-live-read.md)). `a_leader_that_drains_logs_the_answers_…` looks at 2.8 s and not 3 ([2784](bugs/2784-handover-holds-back-all-calls.md)).
-`a_checkout_sends_and_logs_no_more_bytes_…` failed by 3 bytes, for a new flag in each header. The test stayed, and two flags now share a byte.
+`a_checkout_sends_and_logs_no_more_bytes_…` failed by 3 bytes, for a new flag in each header. The test stayed, and three flags now share a byte.

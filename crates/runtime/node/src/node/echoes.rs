@@ -15,7 +15,7 @@ impl Node {
             witnesses.count_packet(shard, length, config.layout.replicas(shard).iter().map(distance));
         }
         // A gateway that has lost its weight has no traffic by which to learn that it may have it back.
-        if header.slowness.lags && self.gateway.is_some() && config.near.distance(from) == Distance::SameMachine {
+        if header.troubles.lags && self.gateway.is_some() && config.near.distance(from) == Distance::SameMachine {
             theirs.into_iter().for_each(|shard| witnesses.keep_in_touch(shard));
         }
     }

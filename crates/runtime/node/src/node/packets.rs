@@ -51,7 +51,7 @@ impl Node {
         }
         self.count_packet(node, &header, packet.len());
         self.caller.receipts.count_packet(node, packet.len());
-        if header.last_resort || header.slowness.lags {
+        if header.troubles.last_resort || header.troubles.lags {
             self.caller.peers.lagged(&self.env, node);
         }
         self.caller.handle_header(&mut self.env, node, &header);

@@ -39,7 +39,7 @@ impl StorageNode {
                 return false;
             }
             self.lifecycle.cadences[replica_index].hear(env.now);
-            if header.slowness.disk_is_late {
+            if header.troubles.disk_is_late {
                 self.lifecycle.note_late_disk(replica_index);
             }
             // A node sends packets to itself too.

@@ -7,7 +7,7 @@ use crate::flow_control::Holder;
 use crate::leader::Leader;
 use crate::storage::Record;
 use crate::stored::record::Rollback;
-use crate::wire::{Header, Slowness};
+use crate::wire::{Header, Troubles};
 use crate::{FoundingKind, MILLISECOND, SECOND, Status, Time};
 
 impl StorageNode {
@@ -20,8 +20,14 @@ impl StorageNode {
             serving: self.lifecycle.is_serving() && !self.recut.is_retired(),
             is_held: env.held.is_some(),
             absent_peers,
-            last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow() || self.disk.is_low,
-            slowness: Slowness { lags: env.verdict.is_spared, disk_is_late: self.disk.is_late() },
+            troubles: Troubles {
+                last_resort: self.lifecycle.is_draining
+                    || !self.has_rejoined
+                    || self.disk.is_slow()
+                    || self.disk.is_low,
+                lags: env.verdict.is_spared,
+                disk_is_late: self.disk.is_late(),
+            },
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
             offer: self.lifecycle.offer(),

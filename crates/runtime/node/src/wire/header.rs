@@ -26,10 +26,7 @@ pub struct Header {
     pub is_held: bool,
     /// The sender's peers that are silent or not serving, as a mask of replica indexes.
     pub absent_peers: u8,
-    /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
-    /// draining, has only just come back, or has a slow or nearly full disk.
-    pub last_resort: bool,
-    pub slowness: Slowness,
+    pub troubles: Troubles,
     /// How many credits the receiver may have in use at the sender, in each of its windows.
     pub credits: Credits,
     /// Whether the sender has no room for new writes.
@@ -49,25 +46,28 @@ pub struct Header {
     pub last_seen: LastSeen,
 }
 
-/// How the sender is slow. It is sent as one byte.
+/// What ails the sender. It is sent as one byte.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
-pub struct Slowness {
-    /// Whether the sender is [spared for its lag](crate::lag). It is then passed over, as a last resort is.
+pub struct Troubles {
+    /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
+    /// draining, has only just come back, or has a slow or nearly full disk.
+    pub last_resort: bool,
+    /// Whether the sender is [spared for its lag](crate::lag). It is then passed over too.
     pub lags: bool,
     /// Whether the sender's disk is slow or becoming so. A heartbeat would say it too late, since that waits for a sync.
     pub disk_is_late: bool,
 }
 
-impl From<Slowness> for u8 {
-    fn from(slowness: Slowness) -> u8 {
-        u8::from(slowness.lags) | u8::from(slowness.disk_is_late) << 1
+impl From<Troubles> for u8 {
+    fn from(troubles: Troubles) -> u8 {
+        u8::from(troubles.lags) | u8::from(troubles.disk_is_late) << 1 | u8::from(troubles.last_resort) << 2
     }
 }
 
-impl From<u8> for Slowness {
-    fn from(bits: u8) -> Slowness {
-        Slowness { lags: bits & 1 != 0, disk_is_late: bits & 2 != 0 }
+impl From<u8> for Troubles {
+    fn from(bits: u8) -> Troubles {
+        Troubles { lags: bits & 1 != 0, disk_is_late: bits & 2 != 0, last_resort: bits & 4 != 0 }
     }
 }
 
@@ -122,11 +122,12 @@ mod tests {
     }
 
     #[test]
-    fn each_slowness_is_received_as_it_was_sent() {
-        for (lags, disk_is_late) in [(false, false), (false, true), (true, false), (true, true)] {
-            let (mut packet, slowness) = (Vec::new(), Slowness { lags, disk_is_late });
-            close_packet(&mut packet, &Header { slowness, ..Header::default() });
-            assert_eq!(open_packet(&packet).unwrap().0.slowness, slowness);
+    fn each_trouble_is_received_as_it_was_sent() {
+        for trouble in 0..4 {
+            let [last_resort, lags, disk_is_late] = [0, 1, 2].map(|it| it == trouble);
+            let (mut packet, troubles) = (Vec::new(), Troubles { last_resort, lags, disk_is_late });
+            close_packet(&mut packet, &Header { troubles, ..Header::default() });
+            assert_eq!(open_packet(&packet).unwrap().0.troubles, troubles);
         }
     }
 
