@@ -2,6 +2,36 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## 0.7.0
+These shared 32 cores with builds and other tests, at loads of 100 to 150.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| The quick tier | 83c37a16 | 2,977 of 2,981 passed. The documents lacked the release, two new cases of the checker were mistyped, and a checkout sent 5,903 bytes against a limit of 5,900. |
+| Every test | c86f95c2 | Stopped for newer code. 3,464 had passed, and three had failed: one of those cases, the bytes at 5,901, and the manual's client, which no longer read JSON that came without its type. The 66 tests of `faults` were then run apart, and passed. |
+| `.ci/run` | 4998f586 | Passed in 1,755 s, with 3,586 tests. |
+
+**`verify/check` ran only in part:** 12 of its 103 runs, on the product of ae49d707, in the development profile. Only the packing of a header's flags changed after that. The last release is now 5e352f38.
+`four-shards` and `recuts-stuck` held with a fresh seed, and with the seeds at which they were timed on 0.6.0. Nothing was aimed at `recuts-stuck`, so it may only have been lucky.
+
+```text
+courtesy               seed 127010     0 s  INCONCLUSIVE it ended with 1: ["ModuleNotFoundError: No module named 'hpack'"]
+recovery               seed 127026   174 s  held         attempts: 73488
+doubts                 seed 127069   174 s  held         attempts: 74529
+restores               seed 127086   197 s  held
+last-release-backup    seed 127099   209 s  held
+trials                 seed 127096    86 s  held         attempts: 23462
+four-shards            seed 127006   309 s  held         attempts: 167121
+last-release-up        seed 127097   103 s  held         attempts: 41900
+recuts-stuck           seed 127077   143 s  held         attempts: 60651
+stale-commands         seed 127052   332 s  held         attempts: 305197
+diaries                seed 127082   154 s  held         attempts: 53070
+last-release-file      seed 127098   103 s  held         attempts: 40287
+recuts-stuck           seed 97077    138 s  held         attempts: 62181
+four-shards            seed 97006    267 s  held         attempts: 167170
+courtesy               seed 97010    272 s  held         attempts: 167086
+```
+
 ## The whole check, on the last code of 0.6.0
 **`verify/check 97000 18`** ran on 4866dff2. Its author wrote none of the product. **Of 103 runs, 99 held, two were timed and two broken. None had a wrong answer,** in over 8.8 million attempts.
 It had the machine to itself, took 24 minutes, and still reached a load of 130. `rush`, `surges`, and the upgrades and the restore from beb76120 held.
