@@ -10,6 +10,7 @@ These shared 32 cores with builds and other tests, at loads of 100 to 150.
 | The quick tier | 83c37a16 | 2,977 of 2,981 passed. The documents lacked the release, two new cases of the checker were mistyped, and a checkout sent 5,903 bytes against a limit of 5,900. |
 | Every test | c86f95c2 | Stopped for newer code. 3,464 had passed, and three had failed: one of those cases, the bytes at 5,901, and the manual's client, which no longer read JSON that came without its type. The 66 tests of `faults` were then run apart, and passed. |
 | `.ci/run` | 4998f586 | Passed in 1,755 s, with 3,586 tests. |
+| 86 of the testers' 99 scripts, once each | 4998f586 | 82 passed. [2712](bugs/2712-six-live-reads-hang-a-browser.md) still shows. Three could not tell, since a fix changed their procedure, and their adapted copies passed. One of the 82 first failed twice to build, for a misplaced cache. |
 
 **`verify/check` ran only in part:** 12 of its 103 runs, on the product of ae49d707, in the development profile. Only the packing of a header's flags changed after that. The last release is now 5e352f38.
 `four-shards` and `recuts-stuck` held with a fresh seed, and with the seeds at which they were timed on 0.6.0. Nothing was aimed at `recuts-stuck`, so it may only have been lucky.
