@@ -328,3 +328,8 @@ These ran side by side, for 20 s after 10 s, with a million carts for each machi
 | A shard whose entries have grown over 512 KiB may never get back to short ones | Reproduce it with a round trip of 100 ms. Then close entries below that size and keep more in flight, or let long appends follow each other at the link's pace |
 | No rate passes while cells have two machines that lose a third or more | Shards would have to leave slow machines, or the machines must have their cores to themselves |
 | A thirtieth of the rate takes three fifths of the CPU | The cost is for each wake-up. A quiet node on a slow network could wait as a busy one does, which would add little to a round trip of 10 ms |
+
+## Why a round trip takes four times its least
+On thirty quiet machines, `5e352f38` answered 2,000,000 requests a second with a third of the cores idle, and TCP's round trip was 11 ms where 3 is the least. One computer has no tunnel, and its cores never halt between packets.
+
+**The questions, for six machines:** how much of that round trip is the network's, and how much the nodes' own pace? What do clients' connections, the number of processes, and turns that begin together each change? What makes 12,000 requests a second take 18 cores?
