@@ -333,3 +333,5 @@ These ran side by side, for 20 s after 10 s, with a million carts for each machi
 On thirty quiet machines, `5e352f38` answered 2,000,000 requests a second with a third of the cores idle, and TCP's round trip was 11 ms where 3 is the least. One computer has no tunnel, and its cores never halt between packets.
 
 **The questions, for six machines:** how much of that round trip is the network's, and how much the nodes' own pace? What do clients' connections, the number of processes, and turns that begin together each change? What makes 12,000 requests a second take 18 cores?
+
+Six machines passed 130,000 requests a second each, twice the target's share. So **the question for thirty** is what they add: five times the clients' connections, hubs that write to 29 others, and checkouts that mostly leave their cell.
