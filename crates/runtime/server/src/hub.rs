@@ -10,13 +10,13 @@ use becalm_cluster::Order;
 use mio::{Events, Poll};
 
 use crate::admin::Admin;
-use crate::batch_interval::{BatchInterval, Intake};
 use crate::clock::Clock;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
 use becalm_net::net::Source;
 use becalm_net::os;
 use becalm_node::Time;
+use becalm_node::pacing::{BatchInterval, Intake};
 
 pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     os::raise_file_limit();

@@ -10,13 +10,11 @@ mod admin;
 
 mod args;
 pub mod backup;
-mod batch_interval;
 mod calls;
 mod check;
 mod clock;
 mod drain;
 mod driver;
-mod epoch_length;
 mod gateway;
 mod guards;
 mod hub;
@@ -26,7 +24,6 @@ mod peers;
 mod prefault;
 mod setting_digests;
 mod setup;
-mod sync_interval;
 
 use std::process::ExitCode;
 

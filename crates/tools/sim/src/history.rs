@@ -94,6 +94,8 @@ pub struct Load<'s> {
     pub resends: u64,
     /// The most that any node's account of memory held.
     pub most_memory: usize,
+    /// In a test of ends, a line on the replicas for each second.
+    pub replicas: Vec<String>,
 }
 
 /// What became of one client's request.

@@ -18,7 +18,7 @@
 //! Where a round trip is long, a longer interval adds little to it, and saves packets in proportion. So the interval grows to
 //! a quarter of the round trip, up to three times the usual. See `journal/packets.md`.
 
-use becalm_node::{MILLISECOND, Micros, Time};
+use crate::{MILLISECOND, Micros, Time};
 
 /// The longest interval, unless the cluster file sets one or the round trip is long.
 const USUAL: Micros = MILLISECOND;
@@ -32,7 +32,7 @@ const OVERHEAD: usize = 100;
 /// Between these percentages of the time that it is busy, an interval that may stretch grows to twice its length.
 const STRETCHES_FROM: u64 = 35;
 const STRETCHED_AT: u64 = 55;
-/// More [crowding](becalm_cluster::Cluster::crowding) than this stretches no interval further.
+/// More crowding than this stretches no interval further.
 const MOST_CROWDING: u64 = 4;
 
 /// What one iteration has taken in.

@@ -1,9 +1,9 @@
-//! Whether the leaders of a node keep [epochs](becalm_node::Node::keep_epochs).
+//! Whether the leaders of a node keep [epochs](crate::Node::keep_epochs).
 //!
 //! Epochs save a fifth of what the nodes with Raft groups spend, and add some milliseconds to a workflow. So a node keeps
 //! them only while it is short of CPU, and only where its peers lead groups too. See `journal/epochs.md`.
 
-use becalm_node::{MILLISECOND, Micros, Time};
+use crate::{MILLISECOND, Micros, Time};
 
 /// A commit takes three iterations and a sync. In a shorter epoch many would just miss the next, and wait out all of it.
 /// Every node has the same length, or their epochs would not begin together.

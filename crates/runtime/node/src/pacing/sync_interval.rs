@@ -4,7 +4,7 @@
 //! once (see `mailbox`), and that extra iteration would begin the next, so a busy node would sync as fast as its disk can.
 //! It syncs once in a batch interval instead. A quiet node has a batch interval of zero, and so holds nothing back.
 
-use becalm_node::{Anchor, Micros, Time};
+use crate::{Anchor, Micros, Time};
 
 /// This many bytes are worth a sync at any time. Much more would not fit in the anchor, and would take two.
 const ENOUGH: usize = 64 << 10;
@@ -54,7 +54,7 @@ impl SyncInterval {
 
 #[cfg(test)]
 mod tests {
-    use becalm_node::{Incarnation, Position};
+    use crate::{Incarnation, Position};
 
     use super::*;
 

@@ -13,6 +13,7 @@ mod calls;
 mod counters;
 mod coverage;
 mod deadlines;
+pub mod ends;
 mod expiry;
 mod folds;
 mod former_tags;

@@ -3,6 +3,7 @@
 mod ageing;
 mod builds;
 pub mod cells;
+mod ends;
 mod faults;
 mod overload;
 mod shape;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, TableId, Tuning};
 
 pub use builds::Builds;
+pub use ends::{BEFORE, BriefFault, Ends};
 pub use faults::{ClockError, Damage, Fault, FaultKind, StepKind, Treatment, Trigger, Victim, Volume};
 pub use overload::{AFTER_RETRIES, CALM, CALM_AGAIN, CALM_LOAD, Client, Overload, TROUBLE, Trouble};
 pub use shape::Fronts;

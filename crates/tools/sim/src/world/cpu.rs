@@ -6,9 +6,10 @@
 
 use becalm_node::flow_control::Queue;
 use becalm_node::sim_hooks::messages_in;
-use becalm_node::{Effect, MILLISECOND, Micros, NodeId, RequestId, Time};
+use becalm_node::{Effect, MILLISECOND, Micros, NodeId, RequestId, RoleId, Time};
 
-use super::machine::Local;
+use super::machine::{Local, Machine};
+use super::pacer::Pacer;
 use super::{Event, World};
 
 type Nanos = u64;
@@ -32,6 +33,9 @@ const ENOUGH: Micros = 2 * MILLISECOND;
 #[derive(Default)]
 pub struct Cpu {
     pub slowdown: u64,
+    /// Whether the node is paced as in the server. Each process then gets a `pacer` in its first iteration.
+    pub is_paced: bool,
+    pub pacer: Option<Pacer>,
     inbox: Vec<Event>,
     requests: Queue<RequestId>,
     /// What the node has asked for in this iteration. Traces are not held back.
@@ -39,6 +43,8 @@ pub struct Cpu {
     /// When the iteration that is under way will end.
     busy_until: Option<Micros>,
     pub last_iteration: Micros,
+    /// How much longer that one took, because the process was paused.
+    pub stalled: Micros,
     ended_at: Micros,
     /// The length of all iterations so far.
     pub worked: Micros,
@@ -50,6 +56,12 @@ impl Cpu {
     /// Drops all that a process which has ended had yet to do.
     pub fn clear(&mut self) {
         (self.inbox, self.requests, self.effects, self.busy_until, self.last_iteration) = Default::default();
+        (self.pacer, self.stalled) = (None, 0);
+    }
+
+    /// A processor like this one, with nothing to do.
+    pub fn another(&self) -> Cpu {
+        Cpu { slowdown: self.slowdown, is_paced: self.is_paced, ..Cpu::default() }
     }
 
     fn takes(&self, work: Nanos) -> Micros {
@@ -68,6 +80,15 @@ impl World<'_> {
         };
         let machine = &mut self.machines[id as usize];
         let Some(cpu) = machine.cpu.as_mut().filter(|_| machine.node.is_some()) else { return Some(event) };
+        if let Some(pacer) = &mut cpu.pacer {
+            // Each packet and request stands for as many as the node is slower.
+            match &event {
+                Event::Packet { bytes, .. } => (0..cpu.slowdown).for_each(|_| pacer.intake.packet(bytes.len())),
+                Event::Local(_, Local::Request(_)) => pacer.intake.small(cpu.slowdown as usize),
+                Event::Local(_, Local::Synced(_)) => pacer.sleeps_until = Time::MIN,
+                _ => {}
+            }
+        }
         match event {
             Event::Local(_, Local::Request(attempt)) => cpu.requests.push(Time(self.now), 0, attempt),
             _ => cpu.inbox.push(event),
@@ -79,6 +100,15 @@ impl World<'_> {
     pub(super) fn begin_iteration(&mut self, id: NodeId) {
         if self.cpu(id).busy_until.is_some() {
             return;
+        }
+        if let Machine { cpu: Some(cpu @ Cpu { is_paced: true, .. }), node: Some(node), clock, .. } =
+            &mut self.machines[id as usize]
+        {
+            let (layout, roles) = (&self.layout, self.scenario.variant.schema.roles.len() as RoleId);
+            let shard = layout.shard_and_index(id).map(|(shard, _)| shard);
+            let is_shared = || (0..roles).filter(|&role| shard.is_some_and(|it| layout.hosts(it, role))).count() > 1;
+            let pacer = cpu.pacer.get_or_insert_with(|| Pacer::new(shard.is_some() && !node.has_groups(), is_shared()));
+            pacer.begin_iteration(Time(clock.read(self.now)), node);
         }
         let mut work = 0;
         for event in std::mem::take(&mut self.cpu(id).inbox) {
@@ -138,14 +168,24 @@ impl World<'_> {
 
     pub(super) fn end_iteration(&mut self, id: NodeId) {
         let now = self.now;
-        if self.cpu(id).busy_until.take_if(|until| *until == now).is_none() {
-            return;
-        }
+        let Some(until) = self.cpu(id).busy_until.take_if(|until| *until <= now) else { return };
+        self.cpu(id).stalled = now - until;
         self.machines[id as usize].wakes = Micros::MAX;
         let cpu = self.cpu(id);
         cpu.ended_at = now;
-        let (effects, has_input) =
+        let (mut effects, has_input) =
             (std::mem::take(&mut cpu.effects), !cpu.inbox.is_empty() || !cpu.requests.is_empty());
+        if let Machine { cpu: Some(Cpu { pacer: Some(pacer), inbox, .. }), node: Some(node), clock, .. } =
+            &mut self.machines[id as usize]
+        {
+            let round_trip = self.links.as_ref().map_or(0, |links| 2 * links.hop);
+            pacer.end_iteration(Time(clock.read(now)), node, round_trip, &mut effects);
+            if inbox.iter().any(|event| matches!(event, Event::Local(_, Local::Synced(_)))) {
+                pacer.sleeps_until = Time::MIN;
+            }
+            let next_sync = clock.when_it_shows(pacer.next_sync().0);
+            self.wake(id, next_sync.max(now));
+        }
         self.perform_held(id, effects);
         self.wake_for_timer(id);
         if has_input {

@@ -12,6 +12,8 @@ use crate::scenario::Client;
 /// An impatient client makes up to this many attempts, and pauses after one that is refused.
 const ATTEMPTS: usize = 4;
 const PAUSE: Micros = 100 * MILLISECOND;
+/// In a test of ends, every client waits for its reply, and pauses twice as long after each refusal.
+const ATTEMPTS_WITH_BACKOFF: usize = 6;
 
 #[derive(Default)]
 pub struct Crowd<'s> {
@@ -80,6 +82,10 @@ impl<'s> World<'s> {
         let visit = &self.crowd.visits[index];
         if visit.client.request.persistent && visit.attempts.len() < ATTEMPTS {
             self.schedule(self.now + after, Event::Crowd(Move::Send(index)));
+        } else if visit.client.backs_off && visit.attempts.len() < ATTEMPTS_WITH_BACKOFF {
+            let pause = PAUSE << (visit.attempts.len() - 1);
+            let pause = self.random(Purpose::Client, index as u64).between(pause, 2 * pause);
+            self.schedule(self.now + pause, Event::Crowd(Move::Send(index)));
         }
     }
 

@@ -108,6 +108,7 @@ impl Machine {
             exists: true,
             ancestor: source.ancestor,
             release: source.release,
+            cpu: source.cpu.as_ref().map(Cpu::another),
             has_rebooted: heir.has_rebooted || source.has_rebooted,
             takes_requests: heir.takes_requests || source.takes_requests,
             clock_wrong_until: heir.clock_wrong_until.max(source.clock_wrong_until.min(now)),
@@ -277,8 +278,10 @@ impl World<'_> {
         }
         machine.record(self.now, || Step::of(&input).within(partition));
         let Some(node) = &mut machine.node else { return };
-        node.space_proposals(proposal_interval);
-        node.keep_epochs(epoch);
+        if !machine.cpu.as_ref().is_some_and(|cpu| cpu.is_paced) {
+            node.space_proposals(proposal_interval);
+            node.keep_epochs(epoch);
+        }
         node.handle_in(Time(machine.clock.read(self.now)), partition, input);
         self.perform_effects(id);
         self.wake(id, self.now + self.fault_phase.profile.batching);
@@ -295,7 +298,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.record(self.now, || Step::Flush { delay });
         let Some(node) = &mut machine.node else { return };
-        node.report_delay(delay);
+        node.report_iteration(delay + machine.cpu.as_ref().map_or(0, |cpu| cpu.stalled), delay);
         node.flush(Time(machine.clock.read(self.now)));
         machine.wakes = Micros::MAX;
         self.perform_effects(id);
@@ -317,6 +320,8 @@ impl World<'_> {
     /// Has the node flushed by then, at the latest.
     pub(super) fn wake(&mut self, id: NodeId, at: Micros) {
         let machine = &mut self.machines[id as usize];
+        let pacer = machine.cpu.as_ref().and_then(|cpu| cpu.pacer.as_ref());
+        let at = pacer.map_or(at, |pacer| at.max(machine.clock.when_it_shows(pacer.sleeps_until.0)));
         if machine.is_up() && at < machine.wakes {
             machine.wakes = at;
             self.later(id, at, Local::Wake);

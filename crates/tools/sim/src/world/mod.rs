@@ -8,6 +8,7 @@ mod crowd;
 mod cuts;
 mod disk;
 mod doubts;
+mod ends;
 mod expiry;
 mod failover;
 mod flows;
@@ -23,6 +24,7 @@ mod numbers;
 mod operator;
 mod orphans;
 mod overload;
+mod pacer;
 mod phases;
 mod reboots;
 mod recuts;
@@ -39,6 +41,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use becalm_node::{Anchor, GroupId, Micros, NodeId, Run, Shard};
 
 pub use clock::DRIFT;
+pub use cpu::STORAGE_SLOWDOWN;
 pub use inspect::inspection_route;
 pub use service::LATEST_ARRIVAL;
 
@@ -114,6 +117,7 @@ pub struct World<'s> {
     /// Whether packets ignore the latency of the fault phase's profile.
     is_network_fast: bool,
     long_links: Option<network::LongLinks>,
+    links: Option<network::Links>,
     /// Whether shards are split and merged. See `recuts`.
     pub has_recuts: bool,
     /// Whether backups are taken and restored. See `cuts`.
@@ -202,6 +206,7 @@ impl<'s> World<'s> {
             ends_stranded: false,
             is_network_fast: false,
             long_links: None,
+            links: None,
             history: History::new(),
             counts: Counts::default(),
             traffic: Traffic { nodes: scenario.machines as u64, ..Traffic::default() },

@@ -29,6 +29,34 @@ impl LongLinks {
     }
 }
 
+/// A packet that would wait this long for its link is dropped, as the server does.
+const LONGEST_QUEUE: Micros = 500 * MILLISECOND;
+
+/// Links that carry so many bytes a second, in order.
+pub struct Links {
+    /// What a packet takes beyond the profile's latency and its own length.
+    pub hop: Micros,
+    rate: u64,
+    /// From one node to another: when the last packet has left, and when it arrives.
+    last: BTreeMap<(NodeId, NodeId), (Micros, Micros)>,
+}
+
+impl Links {
+    pub fn new(hop: Micros, rate: u64) -> Links {
+        Links { hop, rate, last: BTreeMap::new() }
+    }
+
+    /// When a packet arrives, unless it is dropped.
+    fn carry(&mut self, now: Micros, ends: (NodeId, NodeId), length: usize, latency: Micros) -> Option<Micros> {
+        let (left, arrives) = self.last.entry(ends).or_default();
+        (*left < now + LONGEST_QUEUE).then(|| {
+            *left = now.max(*left) + length as u64 * SECOND / self.rate;
+            *arrives = (*left + self.hop + latency).max(*arrives);
+            *arrives
+        })
+    }
+}
+
 impl World<'_> {
     /// The least time that a packet takes.
     pub(super) fn latency(&self) -> Micros {
@@ -43,7 +71,7 @@ impl World<'_> {
         }
         let profile = &self.fault_phase.profile;
         let (mut leaves, sent) = (self.now, (self.now, self.incarnation_of(from)));
-        if self.in_fault_phase {
+        if self.in_fault_phase || self.links.is_some() {
             let applies = |it: &&Barrier| it.until > self.now && it.from.contains(&from) && it.to.contains(&to);
             for barrier in self.barriers.iter().filter(applies) {
                 match barrier.treatment {
@@ -70,6 +98,10 @@ impl World<'_> {
                 *last
             }
             None => leaves + profile.draw(random, self.latency()),
+        };
+        let carried = self.links.as_mut().map(|links| links.carry(leaves, (from, to), packet.len(), at - leaves));
+        let Some(at) = carried.unwrap_or(Some(at)) else {
+            return self.counts.add("world: packets dropped by a full link", 1);
         };
         self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
         self.schedule(at, Event::Packet { from, to, sent, bytes: packet });

@@ -61,7 +61,9 @@ impl World<'_> {
                 self.plan_recut(random)
             }
             Some(Stage::Closing { until }) => self.gather_votes(random, until),
-            Some(Stage::Deciding { at }) if self.now >= at && random.chance(0.85) => self.commit_recut(),
+            Some(Stage::Deciding { at }) if self.now >= at && (random.chance(0.85) || !self.has_recuts) => {
+                self.commit_recut()
+            }
             Some(Stage::Deciding { at }) if self.now >= at => self.end_recut(random, "aborted after its votes"),
             Some(Stage::Switching) => self.switch_machines(random),
             None | Some(Stage::Deciding { .. }) => {}
@@ -140,8 +142,20 @@ impl World<'_> {
         let sources = &shards[random.below(shards.len() - count + 1)..][..count];
         let heirs = random.pick(if sources.len() == 1 { &[1, 2, 2, 3] } else { &[1, 1, 1, 3] });
         let heirs = heirs.min((MOST_SHARDS + sources.len()).saturating_sub(shards.len()).max(1));
+        let groups = random.pick(&[1, 1, 2, 3]);
+        self.begin_recut(random, sources, heirs, groups);
+    }
+
+    /// Splits a shard in two, outside any fault phase.
+    pub(super) fn split(&mut self, random: &mut Random, shard: Shard) {
+        (self.recuts.left_in_phase, self.recuts.is_stepping) = (1, true);
+        self.begin_recut(random, &[shard], 2, self.layout.groups(shard).count());
+        self.schedule(self.now, Event::Recut);
+    }
+
+    fn begin_recut(&mut self, random: &mut Random, sources: &[Shard], heirs: usize, groups: usize) {
         self.recuts.attempts += 1;
-        let recut = self.layout.plan_recut(self.recuts.attempts, sources, heirs, random.pick(&[1, 1, 2, 3]));
+        let recut = self.layout.plan_recut(self.recuts.attempts, sources, heirs, groups);
         let mut recut = recut.expect("the sources are adjacent, and have partitions enough");
         let (ordering, replicas) = (&mut self.random(Purpose::Recut, 1), recut.heirs[0].replicas.len());
         if sources.len() > 1 && ordering.chance(0.3) {

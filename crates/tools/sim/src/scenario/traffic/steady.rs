@@ -26,6 +26,10 @@ pub struct Steady<'s> {
     made: usize,
     /// How many of those requests the cluster had the capacity for. Only they wear keys out.
     servable: f64,
+    /// How many times as many keys there are as usual. Those that wear out also last longer, so that few requests meet a seal.
+    pub scale: usize,
+    /// The share of requests in which every key that lasts is the first.
+    pub hot_share: f64,
 }
 
 impl<'s> Steady<'s> {
@@ -33,7 +37,16 @@ impl<'s> Steady<'s> {
         let requests = &under_test.variants[0].program.requests;
         let weights = requests.iter().map(|request| random.pick(&[1, 2]) * weight(request)).collect();
         let domains = Domains::new(random, under_test, &under_test.variants[0].program, 1, Names::First);
-        Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0, servable: 0.0 }
+        Steady {
+            under_test,
+            domains,
+            weights,
+            greedy_kind: random.below(requests.len()),
+            made: 0,
+            servable: 0.0,
+            scale: 1,
+            hot_share: 0.0,
+        }
     }
 
     /// Leaves nearly all requests to workflows and reads, as they are in a tier that coordinates.
@@ -47,7 +60,7 @@ impl<'s> Steady<'s> {
     pub fn opening(&mut self, random: &mut Random) -> Vec<(usize, Http)> {
         let program = &self.under_test.variants[0].program;
         let kinds = (0..program.requests.len()).filter(|&kind| merges(program, &program.requests[kind], false));
-        let all = (0..KEYS).flat_map(|key| kinds.clone().map(move |kind| (key, kind)));
+        let all = (0..KEYS * self.scale).flat_map(|key| kinds.clone().map(move |kind| (key, kind)));
         all.map(|(key, kind)| {
             self.servable += 1.0;
             self.make(random, kind, key, 1)
@@ -60,7 +73,8 @@ impl<'s> Steady<'s> {
     pub fn next(&mut self, random: &mut Random, load: f64) -> (usize, Http) {
         self.servable += load.max(1.0).recip();
         let kind = random.weighted(&self.weights);
-        self.make(random, kind, 0, KEYS)
+        let is_hot = self.hot_share > 0.0 && random.chance(self.hot_share);
+        self.make(random, kind, 0, if is_hot { 1 } else { KEYS * self.scale })
     }
 
     pub fn greedy(&mut self, random: &mut Random) -> (usize, Http) {
@@ -74,7 +88,9 @@ impl<'s> Steady<'s> {
         let worn_out = self.servable as usize / REQUESTS_PER_KEY;
         let index = |(&name, &(used, ..)): (&&'s str, &(Use, usize, usize))| match used {
             Use::Identity => (name, self.made + random.below(KEYS)),
-            Use::PerishableKey if !is_greedy => (name, worn_out + random.below(PERISHABLE_KEYS)),
+            Use::PerishableKey if !is_greedy => {
+                (name, worn_out + random.below(PERISHABLE_KEYS * self.scale * self.scale.min(4)))
+            }
             Use::PerishableKey | Use::Key => (name, first + random.below(keys)),
         };
         self.domains.chosen = self.domains.names.iter().map(index).collect();
