@@ -20,6 +20,8 @@ pub struct Crowd<'s> {
     pub visits: Vec<Visit<'s>>,
     /// The attempts that a client is waiting for.
     open: BTreeMap<RequestId, Attempt>,
+    /// When the last client that is backing off tries again.
+    pub backs_off_until: Micros,
 }
 
 struct Attempt {
@@ -85,6 +87,7 @@ impl<'s> World<'s> {
         } else if visit.client.backs_off && visit.attempts.len() < ATTEMPTS_WITH_BACKOFF {
             let pause = PAUSE << (visit.attempts.len() - 1);
             let pause = self.random(Purpose::Client, index as u64).between(pause, 2 * pause);
+            self.crowd.backs_off_until = self.crowd.backs_off_until.max(self.now + pause);
             self.schedule(self.now + pause, Event::Crowd(Move::Send(index)));
         }
     }
