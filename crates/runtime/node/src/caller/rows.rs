@@ -12,7 +12,7 @@
 //! that, and neither the row's owner nor the replicas can tell. `journal/batches.md` has the argument.
 //!
 //! One that finds no credits waits in its window's queue as a [`QueuedRow`], in the place that its RPC would have. In a backlog nearly
-//! all do, and they must cost no more than when there is time to spare.
+//! all do, and they must cost no more than when there is time to spare. So one that expires there, or is cancelled, just ends.
 
 use std::rc::Rc;
 
@@ -264,6 +264,14 @@ impl Caller {
         self.rpcs.put_row(id.rpc, Row { operands, ..Row::new(request, first_send, began, when_held) });
         self.rpcs.schedule(id, env.now + backoff);
         true
+    }
+
+    /// Forgets a row of which nothing has been sent, and gives its owner. It does nothing if this is the id of no such row.
+    pub(super) fn drop_queued_row(&mut self, env: &mut Env, rpc: RpcId) -> Option<Owner> {
+        let request = self.rpcs.take_queued_row(rpc)?.request;
+        covered("queued row dropped");
+        self.rpcs.remove(env, rpc);
+        Some(Owner::Request(request))
     }
 
     /// Takes a usual reply to a row. Gives `None`, and changes nothing, if the reply is anything else.

@@ -205,9 +205,8 @@ impl Caller {
         self.rpcs.get(rpc).is_some_and(|rpc| rpc.work.sub_requests.iter().any(|it| it.sending.vain_tries == PARKED))
     }
 
-    /// Resends at once what has been sent and is `affected` by some news.
+    /// Resends at once what has been sent and is `affected` by some news. No row is, since it has neither a leader nor a coordinator.
     pub(super) fn resend(&mut self, env: &mut Env, affected: impl Fn(&SubRequest) -> bool) {
-        self.hand_over_all(env);
         for id in self.rpcs.select(|it| it.sending.sent_at.is_some() && affected(it) && !it.sending.is_queued) {
             self.offer(env, id);
         }
@@ -236,8 +235,9 @@ impl Caller {
                 self.windows.backlogged.push(target);
             }
             while let Some((_, id)) = self.windows.of(target).queue.pop_expired(env.now) {
-                self.hand_over(env, id.rpc);
-                if self.dequeue(id) {
+                if let Some(owner) = self.drop_queued_row(env, id.rpc) {
+                    self.done.push_back((id.rpc, owner, Outcome::Unavailable));
+                } else if self.dequeue(id) {
                     self.handle_expiry(env, id);
                 }
             }

@@ -285,6 +285,42 @@ fn rows_that_wait_for_credits_stay_rows() {
     assert_eq!(["queued", "resends", "rpcs_in_flight"].map(|name| cluster.figure(GATE, name)), [queued + 32, 0, 0]);
 }
 
+/// Has ten adds wait for the replicas, most of them in the queue. Returns how many `trouble` makes the gateway hand over.
+fn handed_over_by(trouble: impl Fn(&mut Cluster, &[RequestId])) -> u64 {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 1..=1);
+    assert_eq!(cluster.ask("add warm a"), "Done");
+    cluster.drain();
+    cluster.disconnect(&SETS, &[GATE]);
+    let (before, targets) = (rows_and_hand_overs(&cluster), Vec::from_iter((0..10).map(|key| format!("add k{key} a"))));
+    let ids = send_together(&mut cluster, &Vec::from_iter(targets.iter().map(|it| &**it)));
+    trouble(&mut cluster, &ids);
+    rows_and_hand_overs(&cluster)[1] - before[1]
+}
+
+#[test]
+fn a_lost_link_hands_over_no_row() {
+    assert_eq!(handed_over_by(|cluster, _| cluster.input(GATE, Input::Disconnected { peer: SETS[0] })), 0);
+}
+
+#[test]
+fn queued_rows_are_not_handed_over_to_be_cancelled() {
+    let hang_up = |cluster: &mut Cluster, ids: &[RequestId]| {
+        ids[1..].iter().for_each(|&id| cluster.input(GATE, Input::HungUp { id }));
+        assert_eq!(cluster.figure(GATE, "rpcs_in_flight"), 1);
+    };
+    assert_eq!(handed_over_by(hang_up), 0);
+}
+
+#[test]
+fn queued_rows_are_not_handed_over_to_be_refused() {
+    let refused = std::cell::Cell::new(0);
+    let wait = |cluster: &mut Cluster, ids: &[RequestId]| {
+        refused.set(ids.iter().filter(|&&id| cluster.answer(id) == "503").count() as u64)
+    };
+    let handed_over = handed_over_by(wait);
+    assert!(refused.get() > 0 && handed_over + refused.get() <= 10, "{handed_over}, and {refused:?} were refused");
+}
+
 #[test]
 fn a_queued_row_whose_client_hangs_up_is_never_sent() {
     let mut cluster = Cluster::tuned(|tuning| tuning.credits = 1..=1);
