@@ -4,6 +4,9 @@
 //! can be spared, or the rest would have too much to do. If more are behind, they are only *relieved* of their groups, and only
 //! while a quick replica has time to lead them all.
 //!
+//! Work moves only to a peer that has time for it, or that gets far more done than this replica does. A replica that does as much as
+//! its busy peers is carrying its share, however late it answers. The work comes back soon after the lag ends, if a peer is short of time.
+//!
 //! The echo through the loop soon shows that a replica is behind, but also shows troubles that pass or are shared. So work moves
 //! on that evidence alone only if a peer has time for it, and no peer's lag has lately made this replica take its work back.
 
@@ -13,21 +16,33 @@ use crate::{Micros, SECOND, Time};
 
 /// A replica is behind once so many more spans have accused it than have not. So no single stall of under a second is enough.
 const ENOUGH: u8 = 5;
+/// Work moves to peers that have no time for it only once a replica has been accused for this long, since moving it there and back
+/// overloads them for at least as long.
+const LASTING: Micros = 5 * SECOND / 2;
 /// Evidence that no accusation has renewed for this long is dropped.
 const EVIDENCE_LASTS: Micros = 3 * SECOND;
 /// A replica stays spared for this long after it was last behind, since being spared eases it. That doubles whenever it
 /// falls behind again soon afterwards.
 const SHORTEST_HOLD: Micros = 25 * SECOND;
 const LONGEST_HOLD: Micros = 16 * SHORTEST_HOLD;
+/// The hold is this many times shorter if a peer is short of time.
+const HASTE: Micros = 16;
+/// A replica whose [load](Pace::load) is below the first has time for another group, and any other is short of time. From the
+/// second it can hardly carry those that it has.
+const HAS_TIME_BELOW: u8 = 60;
+const FULL_FROM: u8 = 85;
 
 #[derive(Default)]
 pub struct Verdict {
-    is_behind: bool,
+    pub pace: Pace,
     pub is_spared: bool,
     pub is_relieved: bool,
     relieved_until: Time,
-    /// Whether the loop has been idle for half of some span since it was last short of time.
-    has_time: bool,
+    /// The length of the iterations in this span of the echo through the log.
+    busy: Micros,
+    /// When there was last no evidence against this replica.
+    accused_since: Time,
+    convicted_at: Time,
     spared_until: Time,
     hold: Micros,
     /// Until then only the echo through the log takes work from this replica, since a peer lags too.
@@ -56,15 +71,27 @@ struct Evidence {
 pub struct Circumstances {
     /// Whether the shard could spare this replica, beside those of its peers that are behind.
     pub has_room: bool,
-    /// Whether some peer is fit to lead, and has time.
-    pub has_relief: bool,
-    pub is_short_of_time: bool,
+    /// The least load among the peers that are not behind and could lead, and among those of them whose disks are not slow.
+    pub least_load: Option<u8>,
+    pub least_fit_load: Option<u8>,
+    pub is_a_peer_short_of_time: bool,
+}
+
+impl Pace {
+    pub fn is_short_of_time(self) -> bool {
+        self.load >= HAS_TIME_BELOW
+    }
+
+    pub fn is_full(self) -> bool {
+        self.load >= FULL_FROM
+    }
 }
 
 impl Verdict {
-    /// Notes the CPU time of an iteration. A replica that is slow only for its own work is not accused, since that work
+    /// Notes the length and the CPU time of an iteration. A replica that is slow only for its own work is not accused, since that work
     /// would go wherever its groups went, and a hot key would chase its leader round the shard.
-    pub fn report_work(&mut self, worked: Micros) {
+    pub fn report_work(&mut self, delay: Micros, worked: Micros) {
+        self.busy += delay;
         for it in &mut self.evidence {
             it.worked += worked;
             it.squares = it.squares.saturating_add(worked.saturating_mul(worked));
@@ -76,31 +103,33 @@ impl Verdict {
         it.votes += if excess > it.explained.max(it.explained_by_work(now, through)) { 1 } else { -1 };
     }
 
-    pub fn pace(&self) -> Pace {
-        match () {
-            () if self.is_behind => Pace::Behind,
-            () if self.has_time => Pace::HasTime,
-            () => Pace::Busy,
-        }
-    }
-
     /// Counts the votes, if their span is over.
-    pub fn judge(&mut self, now: Time, Circumstances { has_room, has_relief, is_short_of_time }: Circumstances) {
+    pub fn judge(&mut self, now: Time, circumstances: Circumstances) {
+        let Circumstances { has_room, least_load, least_fit_load, is_a_peer_short_of_time } = circumstances;
         let is_due = |through: Through| now >= self.evidence[through as usize].span_began + span_of(through);
         let due = ECHO_KINDS.map(|through| is_due(through).then_some(through));
         if due == [None; 2] {
             return;
-        } else if is_due(Through::Log) {
-            let Evidence { worked, span_began, .. } = self.evidence[Through::Log as usize];
-            self.has_time = !is_short_of_time && (self.has_time || 2 * worked < now.since(span_began));
         }
+        let Evidence { worked, span_began, .. } = self.evidence[Through::Log as usize];
+        let percent = |time: Micros| (100 * time / now.since(span_began).max(1)).min(100) as u8;
+        if is_due(Through::Log) {
+            self.pace.load = percent(std::mem::take(&mut self.busy));
+        }
+        let most_load = if self.is_relieved { FULL_FROM } else { HAS_TIME_BELOW };
+        let has_relief = least_fit_load.is_some_and(|load| load < most_load);
+        let does_far_less = least_load.is_some_and(|load| percent(worked) < 2 * load / 3);
         let [by_loop, by_log] = due.map(|it| it.is_some_and(|it| self.evidence[it as usize].end_span(now, it)));
-        self.is_behind = by_loop || by_log || self.is_behind && self.evidence.iter().any(|it| it.spans > 0);
+        let is_accused = self.evidence.iter().any(|it| it.spans > 0);
+        self.accused_since = if is_accused { self.accused_since } else { now };
+        self.pace.is_behind = by_loop || by_log || self.pace.is_behind && is_accused;
         if !has_room && (self.is_spared || now < self.wary_until) {
             self.wary_until = now + SHORTEST_HOLD;
         }
         let trusts_the_loop = has_room && self.is_spared || has_relief && now >= self.wary_until;
-        let is_convicted = by_log || by_loop && trusts_the_loop;
+        let may_burden = does_far_less && (self.is_spared || now >= self.accused_since + LASTING);
+        let has_time = least_load.is_some_and(|load| load < most_load);
+        let is_convicted = by_log && (has_time || may_burden) || by_loop && (has_time && trusts_the_loop || may_burden);
         if !has_room {
             self.spared_until = Time::MIN;
         } else if is_convicted {
@@ -108,7 +137,9 @@ impl Verdict {
                 let has_relapsed = now < self.spared_until + self.hold;
                 self.hold = if has_relapsed { LONGEST_HOLD.min(2 * self.hold) } else { SHORTEST_HOLD };
             }
-            self.spared_until = now + self.hold;
+            (self.convicted_at, self.spared_until) = (now, now + self.hold);
+        } else if is_a_peer_short_of_time && now >= self.convicted_at + self.hold / HASTE {
+            self.spared_until = self.spared_until.min(now);
         }
         if !has_relief {
             self.relieved_until = Time::MIN;
@@ -157,9 +188,17 @@ mod tests {
             for _ in 0..spans {
                 now += SPAN;
                 (0..SPAN.checked_div(worked * MILLISECOND).unwrap_or(0))
-                    .for_each(|_| verdict.report_work(worked * MILLISECOND));
+                    .for_each(|_| verdict.report_work(worked * MILLISECOND, worked * MILLISECOND));
                 verdict.hear(now, Through::Log, excess * MILLISECOND);
-                verdict.judge(now, Circumstances { has_room: true, has_relief: false, is_short_of_time: false });
+                verdict.judge(
+                    now,
+                    Circumstances {
+                        has_room: true,
+                        least_load: Some(0),
+                        least_fit_load: None,
+                        is_a_peer_short_of_time: false,
+                    },
+                );
             }
             verdict.is_spared
         })

@@ -282,7 +282,7 @@ impl Node {
     pub fn report_iteration(&mut self, delay: Micros, worked: Micros) {
         self.env.host_delay = delay;
         self.env.grant.report_delay(self.env.now + delay, delay, worked);
-        self.env.verdict.report_work(worked);
+        self.env.verdict.report_work(delay, worked);
     }
 
     /// Tells the node for how long the host had nothing to do between two iterations.

@@ -14,6 +14,8 @@ const LASTING_BACKLOG: Micros = 3 * SECOND;
 #[derive(Default)]
 pub struct Slowness {
     pub is_slow: bool,
+    /// Whether the oldest batch has waited for [`SLOW_AFTER`], or the last one did.
+    has_waited_long: bool,
     /// The time spent on late syncs, less the time in which syncs were prompt.
     debt: Micros,
     /// The time up to which `debt` has been reckoned.
@@ -29,6 +31,7 @@ impl Slowness {
     /// `excused` of that time, and may have left the news unread.
     pub fn observe(&mut self, now: Time, since: Time, excused: Micros, has_ended: bool) {
         let since = since.max(self.woke_at);
+        self.has_waited_long = now.since(since) >= SLOW_AFTER || self.has_waited_long && !has_ended;
         if now.since(since) > LATE + excused {
             self.debt = (self.debt + now.since(since.max(self.reckoned_until))).min(RECOVERY);
         } else if has_ended {
@@ -55,6 +58,11 @@ impl Slowness {
         (self.is_slow, self.debt, self.reckoned_until) = (true, RECOVERY, now);
     }
 
+    /// Whether a slow disk only delays the node's work: its syncs end, and it has no backlog.
+    pub fn keeps_up(&self) -> bool {
+        !self.has_waited_long && self.behind_since.is_none()
+    }
+
     /// Whether the disk is slow, or well on its way to that.
     pub fn is_late(&self) -> bool {
         self.is_slow || self.debt >= SLOW_AFTER / 4
@@ -63,6 +71,13 @@ impl Slowness {
     /// Whether the disk still counts as slow, though its syncs have been prompt for a while.
     pub fn is_recovering(&self) -> bool {
         self.is_slow && self.debt < RECOVERY - SLOW_AFTER
+    }
+
+    /// Has a disk that is recovering count as slow no longer, since its replica's peers need it.
+    pub fn cut_recovery_short(&mut self) {
+        if self.is_recovering() {
+            (self.is_slow, self.debt) = (false, 0);
+        }
     }
 }
 

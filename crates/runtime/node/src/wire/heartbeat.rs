@@ -44,12 +44,10 @@ pub struct Heartbeat {
 
 /// How a replica keeps up with its shard. See [`crate::lag::Verdict`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Pace {
-    #[default]
-    Busy,
-    Behind,
-    /// It could lead more groups.
-    HasTime,
+pub struct Pace {
+    pub is_behind: bool,
+    /// The percentage of the last quarter of a second for which its loop was busy, or waited for a core.
+    pub load: u8,
 }
 
 /// How good a leader a replica would make, from worst to best.

@@ -320,6 +320,63 @@ fn a_leader_with_a_slow_disk_gives_way_and_says_so_until_its_disk_has_recovered(
     assert_eq!((status.leads, status.disk_slow), (vec![0], false));
 }
 
+/// Waits for `span`, all through which these nodes' loops are busy.
+pub fn wait_with_busy(cluster: &mut Cluster, busy: &[NodeId], span: Micros) {
+    const STEP: Micros = 5 * MILLISECOND;
+    for _ in 0..span / STEP {
+        cluster.now += STEP;
+        busy.iter().for_each(|&node| crate::cells::tell(cluster, node, |node| node.report_delay(STEP)));
+        (0..=GATE).for_each(|node| cluster.flush(node));
+        cluster.drain();
+    }
+}
+
+/// The groups that a replica leads after each run of its syncs. A run is their number, and the milliseconds of each.
+fn leads_after_syncs<const N: usize>(busy: &[NodeId], runs: [(u32, Micros); N]) -> [usize; N] {
+    let (mut cluster, slow) = (Cluster::with_groups(3), UNITS[0]);
+    cluster.wait(3 * SECOND);
+    wait_with_busy(&mut cluster, busy, SECOND);
+    cluster.hung_logs.entry(slow).or_default();
+    runs.map(|(syncs, milliseconds)| {
+        for _ in 0..syncs {
+            cluster.send(&format!("increment w {}", cluster.now));
+            wait_with_busy(&mut cluster, busy, milliseconds * MILLISECOND);
+            while cluster.sync_one(slow) {}
+        }
+        cluster.status(slow).leads.len()
+    })
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_gives_way_to_peers_that_are_short_of_time_only_if_a_sync_is_stuck() {
+    assert_eq!(leads_after_syncs(&[], [(15, 100)]), [0]);
+    assert_eq!(leads_after_syncs(&UNITS, [(50, 100), (1, 1000)]), [1, 0]);
+}
+
+#[test]
+fn a_replica_whose_disk_has_just_recovered_takes_its_group_back_only_from_peers_that_are_short_of_time() {
+    let leads = [&[], &UNITS[1..]].map(|busy| leads_after_syncs(busy, [(1, 1000), (600, 5)]));
+    assert_eq!(leads, [[0, 0], [0, 1]]);
+}
+
+#[test]
+fn a_group_returns_to_a_replica_that_falls_behind_for_a_moment_in_every_second() {
+    let (mut cluster, preferred) = (Cluster::with_groups(3), UNITS[0]);
+    cluster.kill(preferred);
+    cluster.wait(5 * SECOND);
+    cluster.start(preferred);
+    let has_returned = (0..8).any(|_| {
+        for tick in 0..9 {
+            cluster.cut_links.clear();
+            (tick < 2).then(|| cluster.disconnect(&UNITS[1..], &[preferred]));
+            (0..12).for_each(|key| _ = cluster.send(&format!("increment w{key} {}", cluster.now)));
+            wait_with_busy(&mut cluster, &[], 100 * MILLISECOND);
+        }
+        cluster.status(preferred).leads == [0]
+    });
+    assert!(has_returned);
+}
+
 #[test]
 fn the_lead_moves_at_most_once_while_every_disk_is_slow() {
     let mut cluster = settled();

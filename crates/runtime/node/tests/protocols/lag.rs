@@ -21,6 +21,8 @@ enum Machine {
     Works(Micros),
     /// Its replica answers at once, but has just been short of time, and goes on working for all of it.
     Busy,
+    /// It is as busy as that, and has a slow link of 10 ms.
+    BusyAndLate,
     CutOff,
 }
 use Machine::*;
@@ -78,7 +80,7 @@ impl Cell {
                     }
                     Works(length) => tell(cluster, node, |node| node.report_delay(length * MILLISECOND)),
                     Busy if step < 150 => tell(cluster, node, |node| node.report_iteration(10 * STEP, STEP)),
-                    Busy => tell(cluster, node, |node| node.report_delay(STEP)),
+                    Busy | BusyAndLate => tell(cluster, node, |node| node.report_delay(STEP)),
                     _ => {}
                 }
                 cluster.flush(node);
@@ -87,7 +89,11 @@ impl Cell {
                 cluster.drain();
                 for (from, to, packet) in cluster.lost.drain(..) {
                     let ends = [from, to].map(|node| machines[machine_of(node)]);
-                    let delay = |it| if let SlowLink(delay) = it { delay * MILLISECOND } else { 0 };
+                    let delay = |it| match it {
+                        SlowLink(delay) => delay * MILLISECOND,
+                        BusyAndLate => 10 * MILLISECOND,
+                        _ => 0,
+                    };
                     match machine_of(from) == machine_of(to) {
                         true => self.packets.push((now, from, to, packet)),
                         false if matches!(ends, [CutOff, _] | [_, CutOff]) => {}
@@ -152,6 +158,31 @@ fn a_second_of_trouble_moves_no_group_while_no_peer_has_time_for_it() {
         assert_eq!(cell.lagging(), [false; 3], "{trouble:?}");
         assert_eq!(cell.after(2, [Busy, trouble, Busy])[1], 0, "{trouble:?}");
     }
+}
+
+#[test]
+fn a_replica_that_works_as_hard_as_its_busy_peers_keeps_its_group_although_it_is_late() {
+    let mut cell = Cell::new();
+    cell.after(1, [Busy; 3]);
+    let terms = cell.terms();
+    assert_eq!((cell.after(6, [Busy, BusyAndLate, Busy]), cell.terms()), ([1; 3], terms));
+    assert_eq!(cell.after(2, [Well, BusyAndLate, Well])[1], 0, "peers that have time take it");
+}
+
+#[test]
+fn a_group_comes_back_soon_from_a_peer_that_is_short_of_time_and_later_after_each_relapse() {
+    let mut cell = Cell::new();
+    let waits = [(); 3].map(|()| {
+        assert_eq!(cell.after(10, [Busy, Stalls(70), Busy])[1], 0);
+        (1..25).find(|_| cell.after(1, [Busy, Well, Busy]) == [1; 3]).expect("it comes back")
+    });
+    assert!(waits[0] <= 4 && waits[0] < waits[1] && waits[1] < waits[2], "{waits:?}");
+}
+
+#[test]
+fn a_group_goes_to_the_peer_that_has_time() {
+    assert_eq!(Cell::new().after(3, [Well, Stalls(70), Busy]), [2, 0, 1]);
+    assert_eq!(Cell::new().after(3, [Busy, Stalls(70), Well]), [1, 0, 2]);
 }
 
 #[test]

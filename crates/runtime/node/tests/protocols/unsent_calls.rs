@@ -205,6 +205,23 @@ fn a_fit_leader_keeps_its_group_and_makes_new_calls_while_an_attempt_hangs() {
 }
 
 #[test]
+fn a_fit_leader_that_is_short_of_time_returns_its_group_although_an_attempt_hangs() {
+    for (busy, is_returned) in [(&FLOWS[1..], true), (&FLOWS[..], false)] {
+        let mut cluster = Cluster::with_groups(3);
+        (0..30).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+        cluster.wait(5 * SECOND);
+        cluster.kill(FLOWS[0]);
+        cluster.wait(5 * SECOND);
+        (cluster.stuck, cluster.hangs) = (Some("k"), true);
+        (0..20).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+        cluster.run_until(|it| it.hanging.len() == 20);
+        cluster.start(FLOWS[0]);
+        crate::failover::wait_with_busy(&mut cluster, busy, 6 * SECOND);
+        assert_eq!(cluster.status(FLOWS[0]).leader, is_returned, "{busy:?} are busy");
+    }
+}
+
+#[test]
 fn an_unsent_call_never_expires_but_backs_off_and_is_reported() {
     let mut cluster = with_a_first_attempt_open();
     refuse_connections(&mut cluster, 300 * SECOND);
