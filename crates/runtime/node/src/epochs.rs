@@ -33,11 +33,10 @@ impl Epochs {
         (self.are_kept() && now < self.next && self.iterations < MOST_ITERATIONS).then_some(self.next)
     }
 
-    /// When a leader may next propose. One whose commits are slow skips the odd epochs, as its peers then do.
-    pub fn next_proposal(&self, now: Time, is_slow: bool) -> Time {
+    /// When the first epoch begins that is not before `earliest`. That is `now`, if one is beginning.
+    pub fn first_from(&self, now: Time, earliest: Time) -> Time {
         let at = self.awaited(now).unwrap_or(now);
-        let is_skipped = is_slow && !(at.0 / self.length).is_multiple_of(2);
-        if is_skipped { Time(at.0.next_multiple_of(2 * self.length)) } else { at }
+        if at < earliest { Time(earliest.0.next_multiple_of(self.length)) } else { at }
     }
 
     pub fn end_iteration(&mut self, now: Time) {
@@ -86,10 +85,9 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_with_slow_commits_proposes_in_every_second_epoch() {
+    fn a_proposal_that_is_put_off_waits_for_the_beginning_of_an_epoch() {
         let epochs = Epochs { length: 6, ..Epochs::default() };
-        let proposals = |is_slow| [6, 7, 12, 13].map(|now| epochs.next_proposal(Time(now), is_slow).0);
-        assert_eq!([false, true].map(proposals), [[6, 7, 12, 13], [12, 12, 12, 13]]);
+        assert_eq!([0, 6, 7, 13].map(|earliest| epochs.first_from(Time(6), Time(earliest)).0), [6, 6, 12, 18]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use batches::Batches;
 use lanes::{Lanes, Parcel};
 pub use lanes::{Place, RESEND};
-pub use pace::{FIRST_WINDOW, MAX_WINDOW, PIECE_IN_SHARD, Pace};
+pub use pace::{FIRST_WINDOW, MAX_WINDOW, PIECE_IN_SHARD};
 
 use crate::bytes::{encode, put};
 use crate::fatal::FatalOnPanic;

@@ -98,3 +98,24 @@ fn reads_go_on_while_a_leader_with_a_backlog_on_thin_links_gives_way() {
     let ahead = read_beside_a_backlog(&mut with_usual_sizes(), 500);
     assert!(ahead < 1 << 20, "a read has waited behind {ahead} bytes");
 }
+
+#[test]
+fn a_write_over_a_long_round_trip_waits_for_no_earlier_commit_and_sees_every_earlier_write() {
+    let (mut cluster, mut links, mut open) = (with_usual_sizes(), LongLinks::default(), VecDeque::new());
+    cluster.disconnect(&UNITS, &UNITS);
+    cluster.cut_links.retain(|(from, to)| from != to);
+    let (entries, mut longest) = (cluster.figure(UNITS[0], "consensus_entries"), 0);
+    for number in 0..600 {
+        if number < 500 {
+            open.push_back((cluster.now, cluster.send(&format!("increment u{} {number}", number % 25))));
+        }
+        links.advance(&mut cluster, 80 * MILLISECOND);
+        open.retain(|&(_, id)| cluster.answer_so_far(id).is_none());
+        longest = longest.max(open.front().map_or(0, |&(sent_at, _)| cluster.now - sent_at));
+    }
+    assert!(longest < 100 * MILLISECOND, "a write took {longest} µs");
+    let entries = cluster.figure(UNITS[0], "consensus_entries") - entries;
+    assert!(entries <= 125, "{entries} entries in a second");
+    cluster.cut_links.clear();
+    (0..25).for_each(|key| assert_eq!(cluster.ask(&format!("count u{key}")), "Units([20])"));
+}
