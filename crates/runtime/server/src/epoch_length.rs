@@ -1,18 +1,20 @@
-//! Whether the leaders of a node keep [epochs](becalm_node::Node::keep_epochs).
+//! How long the [epochs](becalm_node::Node::keep_epochs) are that the leaders of a node keep.
 //!
-//! Epochs save a fifth of what the nodes with Raft groups spend, and add some milliseconds to a workflow. So a node keeps
-//! them only while it is short of CPU, and only where its peers lead groups too. See `journal/epochs.md`.
+//! Long epochs save a third of what the nodes with Raft groups spend, and nearly double the time of a workflow. Short ones save
+//! half as much, and add a fifth. So a node keeps the shortest that leave it idle half of the time, and keeps any only where its
+//! peers lead groups too. See `journal/epochs.md` and `journal/pipelined-log.md`.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 
-/// A commit takes three iterations and a sync. In a shorter epoch many would just miss the next, and wait out all of it.
-/// Every node has the same length, or their epochs would not begin together.
-const LENGTH: Micros = 6 * MILLISECOND;
+/// The longer is a multiple of the shorter, so nodes that differ still begin some epochs together. In the longer there is time
+/// for a whole commit, which takes three iterations and a sync.
+const SHORT: Micros = 3 * MILLISECOND;
+const LONG: Micros = 2 * SHORT;
 const WINDOW: Micros = 200 * MILLISECOND;
-/// The percentages of the time that the loop is busy, or waits for a core, at which epochs begin and end. They are further
-/// apart than what epochs save.
-const BEGIN_AT: u64 = 35;
-const END_BELOW: u64 = 22;
+/// The percentages of the time that the loop is busy, or waits for a core, at which epochs grow and shrink by one step. They are
+/// further apart than what a step saves.
+const GROW_AT: u64 = 50;
+const SHRINK_BELOW: u64 = 38;
 
 #[derive(Default)]
 pub struct EpochLength {
@@ -28,8 +30,12 @@ impl EpochLength {
         self.busy += now - began;
         if now >= self.window_began + WINDOW {
             let percent = 100 * std::mem::take(&mut self.busy) / (now - std::mem::replace(&mut self.window_began, now));
-            let least = if self.current > 0 { END_BELOW } else { BEGIN_AT };
-            self.current = if is_batching && percent >= least { LENGTH } else { 0 };
+            self.current = match percent {
+                _ if !is_batching => 0,
+                GROW_AT.. => LONG.min(self.current + SHORT),
+                SHRINK_BELOW.. => self.current,
+                _ => self.current.saturating_sub(SHORT),
+            };
         }
     }
 }
@@ -38,25 +44,30 @@ impl EpochLength {
 mod tests {
     use super::*;
 
-    /// Whether epochs are kept at the end of each second, in which the loop is busy for that percentage of the time.
-    fn kept<const N: usize>(percentages: [u64; N], is_batching: bool) -> [bool; N] {
+    /// The milliseconds of an epoch at the end of each window, in which the loop is busy for that percentage of the time.
+    fn lengths<const N: usize>(percentages: [u64; N], is_batching: bool) -> [Micros; N] {
         let (mut length, mut now) = (EpochLength::default(), Time(0));
         percentages.map(|percent| {
-            for _ in 0..1000 {
-                length.end_iteration(now, now + 10 * percent, is_batching);
+            for _ in 0..WINDOW / MILLISECOND {
                 now += MILLISECOND;
+                length.end_iteration(Time(now.0 - 10 * percent), now, is_batching);
             }
-            length.current > 0
+            length.current / MILLISECOND
         })
     }
 
     #[test]
-    fn epochs_begin_when_the_node_is_busy_and_outlast_what_they_save() {
-        assert_eq!(kept([5, 30, 40, 30, 15, 30], true), [false, false, true, true, false, false]);
+    fn a_node_with_time_to_spare_keeps_no_epochs_even_after_a_busy_moment() {
+        assert_eq!(lengths([5, 37, 45, 90, 34, 37], true), [0, 0, 0, 3, 0, 0]);
+    }
+
+    #[test]
+    fn epochs_grow_while_the_node_is_busy_and_outlast_what_they_save() {
+        assert_eq!(lengths([52, 45, 52, 41, 90, 36, 45, 20], true), [3, 3, 6, 6, 6, 3, 3, 0]);
     }
 
     #[test]
     fn a_node_with_little_to_batch_keeps_no_epochs_however_busy() {
-        assert_eq!(kept([90], false), [false]);
+        assert_eq!(lengths([90], false), [0]);
     }
 }
