@@ -5,8 +5,8 @@ use crate::caller::{Answer, Responder};
 use crate::prefetch::{GROUP, Group, in_groups};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, RowAnswer, ToReplica, close_packet,
-    open_packet,
+    Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, RowAnswer, SharedHeader, ToReplica,
+    close_packet, open_packet,
 };
 use crate::{Effect, FactsRef, GroupId, NodeId};
 
@@ -233,8 +233,10 @@ impl Node {
 
     pub(super) fn send_packets(&mut self) {
         let Some(header) = self.header() else { return };
+        let mut shared = None;
         for (to, mut packet) in self.env.outbox.take_ready(self.env.now) {
-            close_packet(&mut packet, &Header { last_seen: self.rollback_detector.last_seen(to), ..header });
+            let shared = shared.get_or_insert_with(|| SharedHeader::new(&header));
+            shared.close_packet(&mut packet, self.rollback_detector.last_seen(to));
             self.env.counts.packets_sent += 1;
             self.env.counts.bytes_sent += packet.len() as u64;
             self.env.effects.push_back(Effect::Send { to, packet });

@@ -42,7 +42,7 @@ pub struct Header {
     /// The sender's clock, which is used to time external calls. See [`crate::clocks`].
     pub clock: ClockState,
     /// The furthest log position that the sender has seen from the receiver. A receiver whose log is shorter has been
-    /// rolled back, and must start a new incarnation.
+    /// rolled back, and must start a new incarnation. It stays the last field: see [`SharedHeader`].
     pub last_seen: LastSeen,
 }
 
@@ -78,6 +78,30 @@ pub fn close_packet(packet: &mut Vec<u8>, header: &Header) {
     let start = packet.len();
     put(packet, header);
     put_length(packet, packet.len() - start);
+}
+
+/// A header that is encoded once for many packets, but for its last field, which depends on the receiver.
+pub struct SharedHeader {
+    bytes: [u8; MOST_HEADER_BYTES],
+    length: usize,
+}
+
+const MOST_HEADER_BYTES: usize = 512;
+
+impl SharedHeader {
+    pub fn new(header: &Header) -> SharedHeader {
+        let mut bytes = [0; MOST_HEADER_BYTES];
+        let last_field = postcard::to_slice(&header.last_seen, &mut bytes).expect("it is short").len();
+        let length = postcard::to_slice(header, &mut bytes).expect("a header has no field that grows").len();
+        SharedHeader { bytes, length: length - last_field }
+    }
+
+    pub fn close_packet(&self, packet: &mut Vec<u8>, last_seen: LastSeen) {
+        let start = packet.len();
+        packet.extend_from_slice(&self.bytes[..self.length]);
+        put(packet, &last_seen);
+        put_length(packet, packet.len() - start);
+    }
 }
 
 /// The messages end at the first that is malformed. The rest are lost, as any packet may be.
@@ -119,6 +143,18 @@ mod tests {
             put_length(&mut packet, length);
             assert_eq!(split_off_header(&packet), Some((&b"messages"[..], &header[..])));
         }
+    }
+
+    #[test]
+    fn a_shared_header_closes_a_packet_as_a_whole_one_does() {
+        let last_seen = LastSeen { incarnation: Incarnation(u64::MAX), boot_id: 7, position: crate::Position(300) };
+        let mut header = Header { credits: 1000, serving: true, ..Header::default() };
+        header.incarnations.fill(Incarnation(u64::MAX));
+        header.leaders.iter_mut().for_each(|leader| *leader = Some((Term(u64::MAX), 2)));
+        let (mut shared, mut whole) = (b"messages".to_vec(), b"messages".to_vec());
+        SharedHeader::new(&header).close_packet(&mut shared, last_seen);
+        close_packet(&mut whole, &Header { last_seen, ..header });
+        assert_eq!(shared, whole);
     }
 
     #[test]
