@@ -261,6 +261,7 @@ impl Quorum {
         let is_direct = match self.stage {
             Stage::Check { .. } => self.merger != Some(Merger::Ordinary),
             Stage::Probe { .. } | Stage::Reserve { .. } | Stage::Erase | Stage::SealWithoutNote => true,
+            Stage::Read => peers.are_reads_direct(env, self.shard),
             _ => self.is_claim(),
         };
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
