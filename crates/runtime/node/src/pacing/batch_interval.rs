@@ -15,13 +15,19 @@
 //! On a machine that has more replicas than suit its cores, each node has only a part of the work, but pays as much for an
 //! iteration. So there every node stretches its interval, further and sooner. See `journal/unnoticed-splits.md`.
 //!
-//! Where a round trip is long, a longer interval adds little to it, and saves packets in proportion. So the interval grows to
-//! a quarter of the round trip, up to three times the usual. See `journal/packets.md`.
+//! Between distant machines, each burst of packets costs more than all that it carries. There a node that has anything to batch
+//! begins its iterations only when the clock reaches a multiple of 2 ms, or of 3 ms if the round trip is long. So all the nodes
+//! of a machine send together, and its network then rests. See `journal/aligned-iterations.md`.
 
 use crate::{MILLISECOND, Micros, Time};
 
-/// The longest interval, unless the cluster file sets one or the round trip is long.
+/// The longest interval, unless the cluster file sets one or the machines are distant.
 const USUAL: Micros = MILLISECOND;
+/// The intervals between distant machines, and the round trip from which the second is kept. Neither is a whole number of
+/// milliseconds: the system samples the use of its cores at such a rate, and would see every iteration or none.
+const ALIGNED: Micros = 2048;
+const LONG_ALIGNED: Micros = 3072;
+const LONG_ROUND_TRIP: Micros = 12 * MILLISECOND;
 const WINDOW: Micros = 20 * MILLISECOND;
 /// Two rates, in bytes received per longest interval. Up to `QUIET` there is too little to batch, and the interval is
 /// zero. From there it grows in proportion, and is longest at `BUSY`.
@@ -63,6 +69,8 @@ pub struct BatchInterval {
     may_stretch: bool,
     crowding: u64,
     period: Micros,
+    /// Whether iterations begin at multiples of `period`.
+    is_aligned: bool,
     window: Window,
 }
 
@@ -79,9 +87,11 @@ impl BatchInterval {
     pub fn new(longest_ms: Option<u8>, has_only_lattices: bool) -> BatchInterval {
         let given = longest_ms.map(|ms| Micros::from(ms) * MILLISECOND);
         let may_stretch = has_only_lattices && longest_ms.is_none();
-        BatchInterval { given, round_trip: 0, may_stretch, crowding: 1, period: 0, window: Window::default() }
+        let window = Window::default();
+        BatchInterval { given, round_trip: 0, may_stretch, crowding: 1, period: 0, is_aligned: false, window }
     }
 
+    /// Takes the round trip to the nearest other machine if that is distant, and otherwise zero.
     pub fn follow(&mut self, round_trip: Micros) {
         self.round_trip = round_trip;
     }
@@ -94,6 +104,10 @@ impl BatchInterval {
         self.period
     }
 
+    pub fn is_aligned(&self) -> bool {
+        self.is_aligned
+    }
+
     /// Whether so much comes that the interval has its full length, and that is not zero.
     pub fn is_full(&self) -> bool {
         self.period >= self.given.unwrap_or(USUAL).max(1)
@@ -102,7 +116,9 @@ impl BatchInterval {
     /// The least time between two Raft entries. On a role's own nodes each entry causes packets and a sync, so this is
     /// long, and an entry is then synced at once. Nodes that roles share have those in every interval anyway.
     pub fn between_proposals(&self, is_shared: bool) -> Micros {
-        if is_shared { self.period } else { self.period + 2 * self.period.min(self.given.unwrap_or(USUAL)) }
+        let interval = self.period + if is_shared { 0 } else { 2 * self.period.min(self.given.unwrap_or(USUAL)) };
+        // An aligned iteration that begins late does not put off the next, whose entry must not then seem too early.
+        interval - if self.is_aligned { self.period / 2 } else { 0 }
     }
 
     /// Records an iteration that `began` and is over `now`, and returns the earliest start of the next.
@@ -129,11 +145,13 @@ impl BatchInterval {
             } else if self.may_stretch {
                 self.period += stretch(self.period);
             }
-            if self.given.is_none() && self.round_trip / 4 > USUAL {
-                self.period = self.period.max(period_up_to((self.round_trip / 4).min(3 * USUAL)));
+            let step = if self.round_trip < LONG_ROUND_TRIP { ALIGNED } else { LONG_ALIGNED };
+            self.is_aligned = self.given.is_none() && self.round_trip > 0 && period_up_to(step) > 0;
+            if self.is_aligned {
+                self.period = self.period.max(1).next_multiple_of(step);
             }
         }
-        began + self.period
+        if self.is_aligned { Time((began.0 + 1).next_multiple_of(self.period)) } else { began + self.period }
     }
 }
 
@@ -185,14 +203,30 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_node_waits_for_a_quarter_of_a_long_round_trip_unless_its_interval_is_set() {
+    fn between_distant_machines_a_node_with_anything_to_batch_waits_longer_unless_its_interval_is_set() {
         let interval = |ms, round_trip_ms, packets: &[usize]| {
             let mut batch_interval = BatchInterval::new(ms, false);
             batch_interval.follow(round_trip_ms * MILLISECOND);
             interval_of(batch_interval, packets, 100, false)
         };
-        assert_eq!([0, 4, 8, 70].map(|round_trip| interval(None, round_trip, &[1000; 4])), [1000, 1000, 2000, 3000]);
+        assert_eq!([0, 1, 8, 70].map(|round_trip| interval(None, round_trip, &[1000; 4])), [1000, 2048, 2048, 3072]);
+        assert_eq!([0, 1].map(|round_trip| interval(None, round_trip, &[60; 2])), [0, 2048]);
         assert_eq!([interval(Some(1), 70, &[1000; 4]), interval(None, 70, &[10])], [1000, 0]);
+    }
+
+    #[test]
+    fn between_distant_machines_nodes_that_start_at_different_times_begin_their_iterations_together() {
+        let last_beginnings = [0, 700, 1900].map(|start| {
+            let (mut batch_interval, mut intake) = (BatchInterval::new(None, false), Intake::default());
+            batch_interval.follow(MILLISECOND);
+            intake.small(10);
+            let mut began = Time(start);
+            while began < Time(100 * MILLISECOND) {
+                began = batch_interval.next_iteration(began, began + 300, intake, false).max(began + 300) + 50;
+            }
+            began
+        });
+        assert_eq!(last_beginnings, [Time(49 * ALIGNED + 50); 3]);
     }
 
     #[test]

@@ -79,7 +79,7 @@ impl Driver {
 
     fn take_layout(&mut self, now: Time, layout: std::sync::Arc<becalm_node::Layout>) {
         self.admin.orders.describe_peers(&mut self.node);
-        self.batch_interval.follow_crowding(self.admin.orders.crowding());
+        self.pacer.batch_interval.follow_crowding(self.admin.orders.crowding());
         self.node.handle(now, Input::Layout(layout));
     }
 
@@ -87,7 +87,7 @@ impl Driver {
         let disk = self.disk.as_ref().expect("a gateway pins nothing");
         let position = position.or(self.images.anchor.map(|anchor| anchor.position));
         let position = position.ok_or_else(|| io::Error::other("the node has written nothing since it started"))?;
-        if let Some(batches) = self.sync_interval.take_all() {
+        if let Some(batches) = self.pacer.sync_interval.take_all() {
             disk.append(batches);
         }
         if matches!(self.node.recut_state(), RecutState::Retired { .. }) {

@@ -184,7 +184,7 @@ impl Peers {
         &self.router.counts
     }
 
-    /// To the nearest other machine with which this node is busy, or zero.
+    /// To the nearest other machine with which this node is busy, if that is distant, or zero.
     pub fn round_trip(&self) -> Micros {
         self.round_trip.nearest
     }

@@ -11,13 +11,13 @@ use super::link::Link;
 const MEASURE_EVERY: Micros = 100 * MILLISECOND;
 /// A link is busy if it is written to this often between two measurements. On others, acknowledgements wait for a timer.
 const BUSY_WRITES: u32 = 10;
-/// TCP's estimate includes the time for which a peer held its acknowledgement, so as to send it with its answer. The least
-/// round trip has none of that. So counting at most this many times the least leaves a quick network quick.
-const MOST_TIMES_THE_LEAST: Micros = 32;
+/// A machine is distant if no round trip is shorter than this. TCP's smoothed estimate cannot tell, since it includes the time for
+/// which a peer held its acknowledgement.
+const DISTANT: Micros = 500;
 
 #[derive(Default)]
 pub struct RoundTrip {
-    /// Zero if no link to another machine is busy.
+    /// Zero if no link to another machine is busy, or the nearest is not distant.
     pub nearest: Micros,
     measure_at: Time,
 }
@@ -31,6 +31,6 @@ impl RoundTrip {
         let busy = links.iter_mut().filter_map(|(_, link)| {
             (std::mem::take(&mut link.remote_writes) >= BUSY_WRITES).then(|| tcp::state(&link.socket.stream))
         });
-        self.nearest = busy.map(|it| it.round_trip.min(MOST_TIMES_THE_LEAST * it.least_round_trip)).min().unwrap_or(0);
+        self.nearest = busy.map(|it| if it.least_round_trip < DISTANT { 0 } else { it.round_trip }).min().unwrap_or(0);
     }
 }

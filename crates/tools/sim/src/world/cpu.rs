@@ -108,7 +108,7 @@ impl World<'_> {
             let shard = layout.shard_and_index(id).map(|(shard, _)| shard);
             let is_shared = || (0..roles).filter(|&role| shard.is_some_and(|it| layout.hosts(it, role))).count() > 1;
             let pacer = cpu.pacer.get_or_insert_with(|| Pacer::new(shard.is_some() && !node.has_groups(), is_shared()));
-            pacer.begin_iteration(Time(clock.read(self.now)), node);
+            pacer.begin_iteration(Time(clock.read(self.now)));
         }
         let mut work = 0;
         for event in std::mem::take(&mut self.cpu(id).inbox) {
