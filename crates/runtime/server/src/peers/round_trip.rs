@@ -13,7 +13,7 @@ const MEASURE_EVERY: Micros = 100 * MILLISECOND;
 const BUSY_WRITES: u32 = 10;
 /// A machine is distant if no round trip is shorter than this. TCP's smoothed estimate cannot tell, since it includes the time for
 /// which a peer held its acknowledgement.
-const DISTANT: Micros = 500;
+const DISTANT: Micros = 250;
 
 #[derive(Default)]
 pub struct RoundTrip {
