@@ -24,6 +24,8 @@ enum Machine {
     /// It is as busy as that, and has a slow link of 10 ms.
     BusyAndLate,
     CutOff,
+    /// Its packets, in either direction, are held until this time.
+    LinkHeldUntil(Micros),
 }
 use Machine::*;
 
@@ -91,6 +93,7 @@ impl Cell {
                     let ends = [from, to].map(|node| machines[machine_of(node)]);
                     let delay = |it| match it {
                         SlowLink(delay) => delay * MILLISECOND,
+                        LinkHeldUntil(until) => until.saturating_sub(now),
                         BusyAndLate => 10 * MILLISECOND,
                         _ => 0,
                     };
@@ -206,6 +209,22 @@ fn one_stall_of_a_second_spares_no_replica() {
     cell.after(1, [Well, Stalls(100), Well]);
     assert_eq!(cell.after(4, [Well; 3]), [1; 3]);
     assert_eq!((cell.lagging(), cell.weights()), ([false; 3], [100; 3]));
+}
+
+#[test]
+fn stalls_of_a_machines_network_of_up_to_half_a_second_spare_no_replica() {
+    for milliseconds in [100, 250, 400, 500] {
+        let mut cell = Cell::new();
+        let terms = cell.terms();
+        for _ in 0..4 {
+            let held = LinkHeldUntil(cell.cluster.now + milliseconds * MILLISECOND);
+            cell.after_span(1500 * MILLISECOND + 22 * STEP, [Well, held, Well]);
+            assert_eq!((cell.lagging(), cell.weights()), ([false; 3], [100; 3]), "{milliseconds} ms");
+        }
+        // A longer silence is taken for a death, once in half a minute.
+        assert!(milliseconds > 250 || cell.terms() == terms, "{milliseconds} ms");
+        assert_eq!(cell.after(1, [Well; 3]), [1; 3], "{milliseconds} ms");
+    }
 }
 
 #[test]
