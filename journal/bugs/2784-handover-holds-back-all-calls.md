@@ -10,4 +10,4 @@ An independent test of the fixes found it. It came with the fix of [2561](2561-p
 
 **Test.** `a_leader_that_drains_beside_a_slow_call_…` and `calls_are_not_held_back_for_a_successor_…`. The test that new calls are left to a successor now looks after 2.8 s, and not 3.
 
-**Cost.** With a service whose calls take over 3 s, a drain under steady traffic cuts some short. While some call is always over 2 s old, a group does not return to the replica that it prefers, and **that is open.**
+**Cost.** With a service whose calls take over 3 s, a drain under steady traffic cuts some short. While some call is always over 2 s old, a group does not return to the replica that it prefers, and **that is open.** Since [2775](2775-stutter-overloads-a-healthy-leader.md) it does return if its leader is 85% busy and that replica has time, at the price of those calls' doubt: see `a_fit_leader_that_is_short_of_time_…`. So the imbalance now lasts only where it is carried.
