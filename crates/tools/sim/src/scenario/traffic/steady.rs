@@ -28,8 +28,6 @@ pub struct Steady<'s> {
     servable: f64,
     /// How many times as many keys there are as usual. Those that wear out also last longer, so that few requests meet a seal.
     pub scale: usize,
-    /// The share of requests in which every key that lasts is the first.
-    pub hot_share: f64,
 }
 
 impl<'s> Steady<'s> {
@@ -45,7 +43,6 @@ impl<'s> Steady<'s> {
             made: 0,
             servable: 0.0,
             scale: 1,
-            hot_share: 0.0,
         }
     }
 
@@ -73,8 +70,7 @@ impl<'s> Steady<'s> {
     pub fn next(&mut self, random: &mut Random, load: f64) -> (usize, Http) {
         self.servable += load.max(1.0).recip();
         let kind = random.weighted(&self.weights);
-        let is_hot = self.hot_share > 0.0 && random.chance(self.hot_share);
-        self.make(random, kind, 0, if is_hot { 1 } else { KEYS * self.scale })
+        self.make(random, kind, 0, KEYS * self.scale)
     }
 
     pub fn greedy(&mut self, random: &mut Random) -> (usize, Http) {
