@@ -35,7 +35,7 @@ pub enum BriefFault {
     SlowDisks,
     /// Round trips are 300 ms longer.
     SlowNetwork,
-    /// Every replica is killed after a checkpoint, and starts with an empty cache.
+    /// Every replica is killed after a checkpoint, and starts with an empty cache. A simulated store is cold one time in four.
     ColdStart,
     /// The shard of that one replica is split in two.
     Split,
