@@ -35,6 +35,14 @@ const RUNTIME: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/runtime.rs
 /// too small for a workflow that starts with many hundreds of values.
 const RUSTC_STACK: usize = 256 << 20;
 
+/// Left to itself, `rustc` makes every call between two crates or codegen units through a table of addresses on this target. With
+/// the first option it makes them directly, and the second still has the linker make that table read-only. Cargo adds them to the
+/// user's `build.rustflags`, and drops them for any other flags. See `journal/request-costs.md`.
+const RUSTC_OPTIONS: &str = match cfg!(all(target_os = "linux", target_arch = "x86_64")) {
+    true => "-Crelro-level=partial -Clink-arg=-Wl,-z,now",
+    false => "",
+};
+
 /// A cargo package, less its manifest.
 pub struct Package<'a> {
     /// Packages of one name take turns in one folder, so the cache does not grow with every edit.
@@ -130,7 +138,8 @@ impl Cache {
             |name: &str| name == "CARGO" || name.starts_with("CARGO_PROFILE_RELEASE_") || name.ends_with("RUSTFLAGS");
         let options = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_an_option));
         let mut digest = Xxh3::new();
-        (RUNTIME, self.manifest(package).to_string(), &package.files, BTreeMap::from_iter(options)).hash(&mut digest);
+        (RUNTIME, self.manifest(package).to_string(), &package.files).hash(&mut digest);
+        (RUSTC_OPTIONS, BTreeMap::from_iter(options)).hash(&mut digest);
         digest.digest128()
     }
 
@@ -147,6 +156,8 @@ impl Cache {
 
         let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
         cargo.args(["build", "--release", "--message-format=json-render-diagnostics", "--target-dir"]).arg(&target);
+        let own_options = std::env::var("CARGO_BUILD_RUSTFLAGS").unwrap_or_default();
+        cargo.env("CARGO_BUILD_RUSTFLAGS", format!("{RUSTC_OPTIONS} {own_options}"));
         cargo.args(binaries.iter().map(|name| format!("--bin={}", package.cargo_binary(name))));
         cargo.current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::piped());
         cargo.env("RUST_MIN_STACK", std::env::var_os("RUST_MIN_STACK").unwrap_or(RUSTC_STACK.to_string().into()));
