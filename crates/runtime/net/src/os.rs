@@ -150,6 +150,9 @@ pub fn give_memory_back(at_once: bool) {
 pub enum Urgency {
     /// The thread works in short bursts that others wait for.
     Prompt,
+    /// The same, but a burst is a whole iteration. Such threads take turns on a core, where prompt ones would interrupt each other
+    /// several times in each, and all end later. See `journal/request-costs.md`.
+    Iteration,
     Background,
 }
 
@@ -162,6 +165,8 @@ pub fn schedule(urgency: Urgency) {
         let mut wish: libc::sched_attr = std::mem::zeroed();
         let (nicer, slice_micros) = match urgency {
             Urgency::Prompt => (0, 300),
+            // Still less than Linux's usual slice on four cores or more, so that the thread gets ahead of a stranger's busy loop.
+            Urgency::Iteration => (0, 2000),
             Urgency::Background => (10, 20_000),
         };
         wish.size = size_of_val(&wish) as u32;

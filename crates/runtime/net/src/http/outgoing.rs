@@ -2,7 +2,7 @@
 //!
 //! Sending them is half of a gateway's work, all of it in the kernel, and the only part that needs none of its state. So when
 //! there are many, the *send thread* works through them from the last, while the server's own works from the first. That
-//! turns another core's time into time for a gateway that is behind. It is of use only at once, so the thread asks to be prompt.
+//! turns another core's time into time for a gateway that is behind. It is of use only at once, so the thread is as urgent as a node's.
 //!
 //! The server does not wait for it. It sends whatever the send thread has not begun, and an answer which that is in the middle of
 //! holds up only its own connection. Nor does the send thread decide anything: it writes once, and the server deals with
@@ -98,7 +98,7 @@ impl Server {
     pub fn with_send_thread(mut self) -> io::Result<Server> {
         let (sender, batches) = mpsc::sync_channel::<Arc<Batch>>(1);
         std::thread::Builder::new().name(becalm_cluster::SEND_THREAD.into()).spawn(move || {
-            os::schedule(os::Urgency::Prompt);
+            os::schedule(os::Urgency::Iteration);
             for batch in batches {
                 _ = batch.answers.iter().rev().all(|answer| batch.try_to_send(answer));
             }
