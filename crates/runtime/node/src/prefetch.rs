@@ -43,6 +43,28 @@ pub fn prefetch_bytes(start: *const u8, length: usize) {
     (0..if length == 0 { 0 } else { lines }).for_each(|line| prefetch_line(start.wrapping_add(line * LINE)));
 }
 
+/// Prefetches several values, whose addresses may take some work to find.
+///
+/// A prefetch waits for its page to be looked up, which in a virtual machine takes longer than the fetch. The CPU overlaps only
+/// those lookups that are few instructions apart, so this finds a group's addresses first. See `journal/request-costs.md`.
+#[inline]
+pub fn prefetch_each<'a, T: ?Sized + 'a>(values: impl Iterator<Item = &'a T>) {
+    let (mut group, mut length) = ([(std::ptr::null::<u8>(), 0); GROUP], 0);
+    values.for_each(|value| {
+        group[length] = (std::ptr::from_ref(value).cast(), size_of_val(value));
+        length += 1;
+        if length == GROUP {
+            prefetch_group(&group[..std::mem::take(&mut length)]);
+        }
+    });
+    prefetch_group(&group[..length]);
+}
+
+fn prefetch_group(group: &[(*const u8, usize)]) {
+    group.iter().for_each(|&(start, _)| prefetch_line(start));
+    group.iter().for_each(|&(start, length)| prefetch_bytes(start, length));
+}
+
 #[inline]
 fn prefetch_line(_address: *const u8) {
     // SAFETY: a prefetch reads nothing that the program can see, and never faults.

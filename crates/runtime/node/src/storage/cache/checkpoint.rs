@@ -7,14 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use super::{Cache, Generation, ITEM_OVERHEAD, Item, Table};
 use crate::Position;
-use crate::prefetch::prefetch;
+use crate::prefetch::{GROUP, prefetch_each};
 use crate::sim_hooks::covered;
 use crate::stored::key::{Key, Space};
 use crate::stored::parts::{Head, key_of_part};
 use crate::wire::Entries;
 
-/// How far ahead of the item that it is writing a checkpoint prefetches.
-const ITEMS_AHEAD: usize = 8;
 /// The changed items of so many tables are gathered at a time.
 const TABLES_AT_ONCE: usize = 32;
 
@@ -129,9 +127,10 @@ impl Generation {
             let mut items = Vec::with_capacity(tables.iter().map(Table::len).sum());
             items.extend(tables.iter().flat_map(Table::iter).filter(|item| item.changed && item.space == space));
             items.chunk_by_mut(|a, b| a.hash == b.hash).for_each(|same| same.sort_unstable_by_key(|&item| item.key()));
-            items.iter().take(ITEMS_AHEAD).for_each(|item| prefetch(&*item.data));
             (0..items.len()).map(move |at| {
-                items.get(at + ITEMS_AHEAD).into_iter().for_each(|item| prefetch(&*item.data));
+                if at % GROUP == 0 {
+                    prefetch_each(items[at..].iter().take(GROUP).map(|item| &*item.data));
+                }
                 items[at]
             })
         })

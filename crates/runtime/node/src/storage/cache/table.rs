@@ -11,8 +11,8 @@ use either::{Left, Right};
 
 use super::Item;
 use super::leaves::Leaves;
+use crate::BITS_IN_PARTITION;
 use crate::storage::key::Keys;
-use crate::{BITS_IN_PARTITION, prefetch_bytes};
 
 /// With this many, no table spans two partitions. One partition can have any number of a group's keys.
 const MAX_TABLE_BITS: u32 = u32::BITS - BITS_IN_PARTITION;
@@ -68,11 +68,11 @@ impl Default for Table {
 }
 
 impl Table {
+    /// The slots in which most searches for this hash end.
     #[inline]
-    pub fn prefetch_home(&self, grid: Grid, hash: u32) {
-        if let Table::Flat(flat) = self {
-            prefetch_bytes(flat.slots.as_ptr().wrapping_add(flat.home(grid, hash)).cast(), 3 * size_of::<Item>());
-        }
+    pub fn near_home(&self, grid: Grid, hash: u32) -> Option<&[Option<Item>; 3]> {
+        let Table::Flat(flat) = self else { return None };
+        flat.slots[flat.home(grid, hash)..].first_chunk()
     }
 
     pub fn prefetch(&self) {
