@@ -12,8 +12,11 @@ use becalm_node::Pressure;
 
 /// The lowest rate that writes are held to, in bytes a second.
 const SLOWEST: u64 = 16 << 20;
-/// A checkpoint is to be written by the time that the node is this far towards its next one.
-const CHECKPOINT_SHARE: f64 = 0.3;
+/// A checkpoint takes this share of the time that it took to gather, so that those of three replicas need not overlap.
+const SHARE_OF_TIME: f64 = 0.3;
+/// It is also to be written by the time that the node is this far towards its next one. That is further, because the keys that are
+/// in use all change again at once, and so a node covers the first part of the way much faster than the rest.
+const SHARE_OF_ROOM: f64 = 0.5;
 /// It takes no longer than the first of these, or than the second once something waits for it.
 const LONGEST_CHECKPOINT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(3)];
 /// Time that is lost within a step is made up, and then what it has written is sent to the disk.
@@ -29,8 +32,8 @@ const NEWEST_TABLES: usize = 6;
 /// gather it foretells how long it may take, and the pressure corrects that if the node's writes have sped up since.
 pub fn checkpoint_rate(bytes: usize, gathered_in: Duration, elapsed: Duration, pressure: &Pressure) -> u64 {
     let longest = LONGEST_CHECKPOINT[usize::from(pressure.is_awaited())];
-    let foretold = gathered_in.mul_f64(CHECKPOINT_SHARE).min(longest).as_secs_f64();
-    let seconds = match pressure.used_share() / CHECKPOINT_SHARE {
+    let foretold = gathered_in.mul_f64(SHARE_OF_TIME).min(longest).as_secs_f64();
+    let seconds = match pressure.used_share() / SHARE_OF_ROOM {
         1.0.. => 0.0,
         0.0 => foretold,
         due => foretold.min(elapsed.as_secs_f64() / due),
@@ -107,6 +110,7 @@ mod tests {
             (1e9 / checkpoint_rate(1_000_000_000, gathered_in, elapsed, &pressure) as f64).round() as u64
         };
         assert_eq!([seconds(40, 0, 0, false), seconds(40, 4, 100, false), seconds(3600, 4, 0, false)], [12, 12, 15]);
-        assert_eq!([seconds(3600, 1, 150, false), seconds(3600, 9, 300, false), seconds(40, 1, 0, true)], [2, 0, 3]);
+        assert_eq!([seconds(3600, 1, 250, false), seconds(3600, 9, 500, false), seconds(40, 1, 0, true)], [2, 0, 3]);
+        assert_eq!(seconds(40, 4, 160, false), 12, "the keys in use have changed again, which is no surge");
     }
 }

@@ -5,6 +5,24 @@ use becalm_node::{MILLISECOND, SECOND};
 use crate::cluster::{Cluster, SETS, UNITS};
 use crate::stocked;
 
+/// A checkpoint slows its replica, and takes up to a third of the time until the next.
+#[test]
+fn the_replicas_of_a_shard_take_turns_at_checkpoints() {
+    const BUDGET: u64 = 12_000;
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = BUDGET as usize);
+    let (mut begun, mut logged_at) = (SETS.map(|node| cluster.figure(node, "checkpoints")), Vec::new());
+    for n in 0.. {
+        assert_eq!(cluster.ask(&format!("add k{n} {}", "x".repeat(50))), "Done");
+        let before = std::mem::replace(&mut begun, SETS.map(|node| cluster.figure(node, "checkpoints")));
+        let new = begun.iter().zip(before).filter(|&(&now, before)| now > before);
+        logged_at.extend(new.map(|_| cluster.figure(SETS[0], "log_bytes")));
+        if logged_at.len() >= 9 {
+            break;
+        }
+    }
+    assert!(logged_at.windows(2).all(|pair| pair[1] - pair[0] > BUDGET / 4), "{logged_at:?}");
+}
+
 /// The cluster's own host checks the order.
 #[test]
 fn a_checkpoint_is_handed_over_only_when_its_last_batch_is_synced() {
