@@ -12,12 +12,16 @@ use crate::scenario::Client;
 /// An impatient client makes up to this many attempts, and pauses after one that is refused.
 const ATTEMPTS: usize = 4;
 const PAUSE: Micros = 100 * MILLISECOND;
+/// In a test of ends, every client waits for its reply, and pauses twice as long after each refusal.
+const ATTEMPTS_WITH_BACKOFF: usize = 6;
 
 #[derive(Default)]
 pub struct Crowd<'s> {
     pub visits: Vec<Visit<'s>>,
     /// The attempts that a client is waiting for.
     open: BTreeMap<RequestId, Attempt>,
+    /// When the last client that is backing off tries again.
+    pub backs_off_until: Micros,
 }
 
 struct Attempt {
@@ -80,6 +84,11 @@ impl<'s> World<'s> {
         let visit = &self.crowd.visits[index];
         if visit.client.request.persistent && visit.attempts.len() < ATTEMPTS {
             self.schedule(self.now + after, Event::Crowd(Move::Send(index)));
+        } else if visit.client.backs_off && visit.attempts.len() < ATTEMPTS_WITH_BACKOFF {
+            let pause = PAUSE << (visit.attempts.len() - 1);
+            let pause = self.random(Purpose::Client, index as u64).between(pause, 2 * pause);
+            self.crowd.backs_off_until = self.crowd.backs_off_until.max(self.now + pause);
+            self.schedule(self.now + pause, Event::Crowd(Move::Send(index)));
         }
     }
 
