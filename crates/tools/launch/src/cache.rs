@@ -239,8 +239,8 @@ impl Cache {
         }
         // Nodes encode Raft's messages themselves, so little of this large crate ever runs.
         profiles.insert("protobuf".into(), toml::toml! { opt-level = 0 }.into());
-        // Link-time optimisation is off because it adds minutes to every build, and gained the standard traffic nothing. Try
-        // `CARGO_PROFILE_RELEASE_LTO=fat` for a program whose time goes to its own code. See `journal/cache-misses.md`.
+        // Link-time optimisation is off because it adds minutes to every build, and saves only about 3% of the CPU. For a release, set
+        // `CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`. See `journal/request-costs.md`.
         manifest.insert("profile".into(), toml::toml! { release.package = profiles }.into());
         let binary = |(name, path): &(String, String)| {
             let (name, path) = (package.cargo_binary(name), path.as_str());
