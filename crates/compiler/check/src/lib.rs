@@ -133,7 +133,7 @@ impl<'a> Checker<'a> {
             hidden_races: Vec::new(),
             failures: growth::Failures::of_requests(program),
             failures_on_retry: None,
-            failures_by_reads: growth::Failures::of_retries(program, BTreeSet::new()),
+            failures_by_reads: growth::Failures::of_races(program),
             stopped_retries: Vec::new(),
             keeps_guards: false,
         }

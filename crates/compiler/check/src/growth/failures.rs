@@ -5,10 +5,12 @@
 //! exists depends on when the rule ran. `tests/soundness` tries the accepted rules on extreme numbers.
 //!
 //! Any growing sum can overflow, and requests may compute those. So there an overflow counts only if the program's own
-//! literals bring it within reach of small numbers.
+//! literals bring it within reach of small numbers. But one that a setting or a claim can bring about counts unless declared
+//! ranges rule it out.
 
 use std::collections::{BTreeSet, HashMap};
 
+use becalm_ir::Library::{Day, Month, Weekday, Year};
 use becalm_ir::{
     BinaryOp, Builtin, Clause, End, Expr, ExprKind, FunctionId, Op, Pattern, Program, Rule, SettingId, Span, Step,
     Type, VarId,
@@ -36,6 +38,10 @@ const ANY: Magnitude = 1 << 63;
 const COUNT: Magnitude = 1 << 40;
 /// What a request's parameters, stored numbers and counts are taken to be.
 const SMALL: Magnitude = 1 << 6;
+/// No budget lets an event make a collection or a text that is longer, and no year is greater.
+const LENGTH: Magnitude = 1 << 32;
+/// A node's clock has 64 bits of microseconds.
+const TIME: Magnitude = 1 << 55;
 
 /// A function, its arguments with whether each is known not to be zero, whether the call is behind a gate, and the settings
 /// that have been tested.
@@ -55,6 +61,8 @@ pub struct Failures<'a> {
     positive_parameters: BTreeSet<VarId>,
     /// Only the search for what arrival decides in requests has this.
     amounts: Option<Amounts<'a>>,
+    /// The declared types of the parameters and of their parts. Only a search that takes no number to be small has this.
+    declared: Option<HashMap<VarId, &'a Type>>,
 }
 
 impl<'a> Failures<'a> {
@@ -68,6 +76,7 @@ impl<'a> Failures<'a> {
             is_nonzero: vec![false; program.variables.len()],
             positive_parameters: BTreeSet::new(),
             amounts: None,
+            declared: None,
         }
     }
 
@@ -83,12 +92,32 @@ impl<'a> Failures<'a> {
         this
     }
 
+    /// Compares two tries of a request, whose racy reads may differ.
+    pub fn of_races(program: &'a Program) -> Self {
+        Failures { amounts: None, ..Failures::of_requests(program) }
+    }
+
     /// Compares a request's first try with a retry, at which these settings may have other values.
     pub fn of_retries(program: &'a Program, changing: BTreeSet<SettingId>) -> Self {
+        let params = program.requests.iter().flat_map(|request| &request.params);
         Failures {
             growth: Growth { changing, ..Growth::new(program) },
-            amounts: None,
-            ..Failures::of_requests(program)
+            magnitudes: vec![ANY; program.variables.len()],
+            declared: Some(params.map(|&id| (id, &program.variables[id].ty)).collect()),
+            ..Failures::of_races(program)
+        }
+    }
+
+    /// The type of a parameter, a setting or a part of one, with its ranges.
+    fn declared_type(&self, expr: &Expr) -> Option<&'a Type> {
+        let declared = self.declared.as_ref()?;
+        match &expr.kind {
+            ExprKind::Var(variable) => declared.get(variable).copied(),
+            ExprKind::Setting(id) => Some(&self.growth.program.settings[*id].ty),
+            ExprKind::Field(record, index) if let Type::Record(fields) = self.declared_type(record)? => {
+                Some(&fields[*index].1)
+            }
+            _ => None,
         }
     }
 
@@ -182,7 +211,13 @@ impl<'a> Failures<'a> {
         match clause {
             Clause::If(condition) => self.tested.extend(nonzero_if(condition, true)),
             Clause::Let(name, value) => self.is_nonzero[*name] = self.is_nonzero(value),
-            Clause::Each(..) | Clause::EachEntry(..) => {}
+            Clause::Each(name, all) | Clause::EachEntry(_, name, all) => {
+                if let Some(Type::List(item) | Type::Set(item) | Type::Option(item) | Type::Map(_, item)) =
+                    self.declared_type(all)
+                {
+                    self.declared.iter_mut().for_each(|declared| _ = declared.insert(*name, item));
+                }
+            }
         }
         clause.bound().into_iter().for_each(|name| self.magnitudes[name] = magnitude);
         Ok(behind(gate, self.growth.clause(clause), clause.input()))
@@ -211,8 +246,17 @@ impl<'a> Failures<'a> {
 
     fn evaluate(&mut self, expr: &Expr, gate: Gate) -> Result<Magnitude, Failure> {
         use BinaryOp::*;
-        let (unknown, count) = if self.is_in_request { (SMALL, SMALL) } else { (ANY, COUNT) };
+        let (unknown, count) = match (self.is_in_request, &self.declared) {
+            (true, Some(_)) => (ANY, LENGTH),
+            (true, None) => (SMALL, SMALL),
+            (false, _) => (ANY, COUNT),
+        };
         match &expr.kind {
+            _ if let Some(ty) = self.declared_type(expr) => Ok(greatest_in(self.growth.program, ty)),
+            ExprKind::Builtin(Builtin::Now, _) if self.declared.is_some() => Ok(TIME),
+            ExprKind::Builtin(Builtin::Library(Year | Month | Day | Weekday), args) if self.declared.is_some() => {
+                self.greatest(args, gate).map(|_| LENGTH)
+            }
             ExprKind::Int(value) => Ok(value.unsigned_abs().into()),
             ExprKind::Var(variable) => Ok(self.magnitudes[*variable]),
             ExprKind::Setting(_) => Ok(unknown),
@@ -357,6 +401,18 @@ impl<'a> Failures<'a> {
 /// The gate of what is evaluated only if `value` chooses it, where that choice moves as `choice` says.
 fn behind(gate: Gate, choice: Monotonicity, value: &Expr) -> Gate {
     gate.or((choice != Monotonicity::Fixed).then_some(value.span))
+}
+
+fn greatest_in(program: &Program, ty: &Type) -> Magnitude {
+    let mut greatest = 0;
+    program.any_part(ty, &mut |part| {
+        if let Type::Int(range) = part {
+            let own = range.map_or(ANY, |(low, high)| low.unsigned_abs().max(high.unsigned_abs()).into());
+            greatest = greatest.max(own);
+        }
+        false
+    });
+    greatest
 }
 
 fn excludes_zero(ty: &Type) -> bool {

@@ -105,10 +105,58 @@ fn a_setting_does_not_keep_a_repeat_from_its_answer_by_a_runtime_error() {
         ("Int(1..9)", "let n = share(cents)"),
         ("Int(0..9)", "let n = cents / (size + 1)"),
         ("Int", "let n = if size != 0 then cents / size else 0"),
-        ("Int", "let n = cents * size / 100 + size / cents"),
+        ("Int", "let n = size / 100 |> let m = size / cents"),
     ] {
         assert_eq!(errors_with_a_size(declaration, &format!("{step} |> {ONCE}")), "", "{step}");
     }
+}
+
+#[test]
+fn a_setting_or_a_claim_does_not_keep_a_repeat_from_its_answer_by_an_overflow_or_by_more_keys() {
+    let errors = |setting: &str, claim: &str, steps: &str| {
+        let (program, checked) = check(&format!(
+            r#"setting keys: Secret  {setting}
+            token User signed by keys from "https://id.example" for "tills"
+            role Till by id: Text, replicas 3
+            state total at Till: Counter
+            fn times(a: Int, b: Int) -> Int = a * b
+            request go(id: Text from "sub", cents: Int, few: Int(1..99), lines: List<{{ sku: Int, units: Int(1..9) }}>{claim}) =
+              POST "/go" bearer User
+            go |> {steps} |> reply 1"#
+        ));
+        checked.expect("it has no other error");
+        String::from_iter(becalm_check::errors_unless_deployed(&program).into_iter().map(|error| error.title))
+    };
+    for (step, is_safe) in [
+        ("let n = cents * rate", false),
+        ("let n = cents + rate", false),
+        ("let n = cents - rate", false),
+        ("let n = times(cents, rate)", false),
+        ("let m = rate |> let n = sum([cents, m])", false),
+        ("let n = if rate > 5 then cents * 2 else cents", false),
+        ("let n = [line.sku * rate for line in lines]", false),
+        ("read total[id] as sold |> let n = sold * rate", false),
+        (r#"read total["{line.sku}"] for line in lines if line.units < rate as sold"#, false),
+        ("let n = few * rate + count(lines)", true),
+        ("let n = times(few, rate)", true),
+        ("let n = sum([line.units * rate for line in lines])", true),
+        ("let n = { total: cents * 2, rate }", true),
+        ("read total[id] as sold |> let n = { more: sold + 1, rate }", true),
+        (r#"read total["{rate}"] as sold"#, true),
+    ] {
+        for (setting, claim) in
+            [("setting rate: Int(1..999) MARK", ""), ("", r#", rate: Int(1..999) from "rate" MARK"#)]
+        {
+            let errors =
+                |mark, steps: &str| errors(&setting.replace("MARK", mark), &claim.replace("MARK", mark), steps);
+            for steps in [ONCE, COUNT].map(|effect| format!("{step} |> {effect}")) {
+                assert_eq!(errors("", &steps).contains("from its answer"), !is_safe, "{setting}{claim}: {steps}");
+                assert_eq!(errors(MARK, &steps), "", "{steps}");
+            }
+            assert_eq!(errors("", &format!("{ONCE} |> {step}")), "", "{step}");
+        }
+    }
+    assert!(errors("setting rate: Int", "", &format!("let n = few * rate |> {ONCE}")).contains("from its answer"));
 }
 
 #[test]
