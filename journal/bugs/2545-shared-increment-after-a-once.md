@@ -12,4 +12,16 @@
 
 **Wrong guess.** The first form lacked the exception for an unchanged test, and refused a new `wait` before two arms. The test of generated programs showed that.
 
-**Left.** An element of a set may still change after a `once`, as the manual says. If two workflows make it, the set gets both forms, and a rule counts both. The fuzzer found that at seed 300381, and `an_element_that_several_workflows_make_and_a_rule_counts_does_not_change` is expected to fail. A fix needs what `parts.rs` knows of identities for elements too. Without that, every such edit of a watched set would need consent.
+## Elements
+**Seen.** An element of a set could still change after a `once`. If two workflows made it, the set got both forms, and a rule counted both. The fuzzer found that at seed 300381.
+
+**Cause.** Only a request's own increment had its parts worked out, so one that a rule derived passed for that of one workflow.
+
+**Fix.** `parts.rs` follows the parts of the `once` into an element or a map's key, and from there through each rule. A derived increment is shared unless it has them all, and nothing but that `once` feeds its rule.
+An element is itself treated as an increment if the old version counts or adds up its state anywhere (`counted.rs`). Any other element changes as freely as before.
+
+**Test.** `an_element_that_several_workflows_make_and_a_rule_counts_does_not_change`, which was expected to fail, and `an_element_that_several_workflows_make_changes_freely_only_if_no_request_counts_it`.
+
+**Cost.** If two requests feed one rule, a change to either's element that reaches a counter needs consent, even if their elements differ.
+
+**Choice.** Only the old version's `count`s matter. Otherwise a new read would need consent for an edit that served long ago. A new rule does matter, since what it derives is stored.

@@ -4,24 +4,34 @@ use std::collections::BTreeMap;
 
 use becalm_ir::{Expr, ExprKind, Merge, PathPart, Program, Rule, StepId};
 
+use crate::bytes::Scope;
 use crate::meaning::{Facts, Meanings};
+use crate::parts::Parts;
 
 /// Rules that all feed each other have exponentially many paths, so only this many to each rule are followed.
 const MOST_PATHS: usize = 64;
 
-/// Each rule of `program` that these facts reach, once for each path, with what it derives and that path. The `merge` is one of `version`, which may be another.
-/// `parts` are the known [`Meanings::parts`] of its request.
+/// What the last of some rules derives.
+pub struct Derived<'a> {
+    pub merge: &'a Merge,
+    pub facts: Facts,
+    pub parts: Parts,
+    pub rules: Vec<StepId>,
+}
+
+/// Each rule of `program` that these facts reach, once for each path. The `merge` is one of `version`, which may be another.
+/// The `known` parts are the [`Meanings::parts`] of its request.
 pub fn by_rules<'a>(
     program: &'a Program,
     meanings: &mut Meanings,
     (version, merge): (&'a Program, &'a Merge),
-    facts: &Facts,
-    parts: &BTreeMap<(u64, u64), u64>,
-) -> Vec<(&'a Merge, Facts, Vec<StepId>)> {
-    let (mut pending, mut all) = (vec![(version, merge, facts.clone(), Vec::new())], Vec::new());
+    (facts, parts): (&Facts, &Parts),
+    known: &BTreeMap<(u64, u64), u64>,
+) -> Vec<Derived<'a>> {
+    let (mut pending, mut all) = (vec![(version, merge, facts.clone(), parts.clone(), Vec::new())], Vec::new());
     let mut paths = BTreeMap::new();
-    meanings.parts.clone_from(parts);
-    while let Some((version, merge, facts, path)) = pending.pop() {
+    meanings.parts.clone_from(known);
+    while let Some((version, merge, facts, parts, path)) = pending.pop() {
         let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
         let fields = Vec::from_iter(merge.path.iter().map_while(field));
         let watches = |rule: &&Rule| {
@@ -34,8 +44,9 @@ pub fn by_rules<'a>(
             }
             let derived = meanings.derived(rule, &facts, &fields);
             let path = [&path[..], &[rule.id]].concat();
-            pending.push((program, &rule.merge, derived.clone(), path.clone()));
-            all.push((&rule.merge, derived, path));
+            let parts = parts.derived(program, &Scope::default(), &rule.merge, meanings);
+            pending.push((program, &rule.merge, derived.clone(), parts.clone(), path.clone()));
+            all.push(Derived { merge: &rule.merge, facts: derived, parts, rules: path });
         }
     }
     all

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Clause, End, Flow, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
+use becalm_ir::{Clause, End, Expr, Flow, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
 
 use crate::bytes::Scope;
+use crate::derived::Derived;
 use crate::identities::kind_of_identity;
 use crate::knowledge::excludes_zero;
 use crate::meaning::{Facts, Meanings, node, text};
@@ -31,7 +32,7 @@ pub struct Effect {
     pub is_counted: bool,
     /// The `once` that it follows.
     pub once: Option<StepId>,
-    /// Only an increment has these.
+    /// Only a merge has these.
     pub parts: Option<Parts>,
     /// The number of its type of identity, if its state has several.
     pub kind: Option<i64>,
@@ -151,12 +152,13 @@ impl Effects {
     /// Adds the merges that the rules of `program` make because of those of this `version`.
     pub fn follow_rules(&mut self, version: &Program, program: &Program, meanings: &mut Meanings) {
         for (index, (merge, facts)) in self.facts.iter().enumerate() {
-            let all = derived::by_rules(program, meanings, (version, merge), facts, &self.parts);
+            let parts = self.merges[index].parts.as_ref().expect("a merge has parts");
+            let all = derived::by_rules(program, meanings, (version, merge), (facts, parts), &self.parts);
             if let Some(level) = &mut self.merges[index].level {
                 *level = Level::of(merge, facts, !all.is_empty());
             }
-            for (merge, derived, rules) in all {
-                let source = Effect { rules, ..self.merges[index].clone() };
+            for Derived { merge, facts: derived, parts, rules } in all {
+                let source = Effect { rules, parts: Some(parts), ..self.merges[index].clone() };
                 let below = source.level;
                 let digest = if below.is_some() { derived.fact } else { derived.digest };
                 let mut effect = source.of_merge(program, merge, &derived, digest);
@@ -231,7 +233,7 @@ pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings)
                 _ => None,
             })),
             Op::Merge(merge) => {
-                let parts = Parts::of(program, &scope, merge, once.map(|it| &it.op), meanings);
+                let parts = Some(Parts::of(program, &scope, merge, once.map(|it| &it.op), meanings));
                 let facts = meanings.merges[&step.id].clone();
                 effects.merges.push(Effect { parts, ..effect.of_merge(program, merge, &facts, digest) });
                 effects.facts.push((merge.clone(), facts));
@@ -333,6 +335,11 @@ fn risks(steps: &Steps, first: usize, meanings: &Meanings) -> Guards {
 pub fn target_of(program: &Program, merge: &Merge) -> u64 {
     let part = |it: &PathPart| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") };
     node(program.first_name_of_state(merge.state), merge.path.iter().map(part))
+}
+
+/// What tells a merge's fact from the others at its place: the identity of an increment, or the element of a set.
+pub fn identity_of<'m>(program: &Program, merge: &'m Merge) -> Option<&'m Expr> {
+    merge.identity.as_ref().or(is_into_set(program, merge).then_some(&merge.value))
 }
 
 pub fn is_into_set(program: &Program, merge: &Merge) -> bool {

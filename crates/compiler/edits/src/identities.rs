@@ -7,14 +7,14 @@ use becalm_ir::{Expr, ExprKind, Merge, Op, Program, Request, Span, StepId, Type}
 use becalm_syntax::Diagnostic;
 
 use crate::bytes::{Bytes, Scope};
-use crate::effects::target_of;
+use crate::effects::{identity_of, target_of};
 use crate::inheritance::{Owner, can_meet, is_taken_over};
 use crate::inlining::inlined;
 use crate::requests::same_route;
 use crate::shapes::first_names;
 use crate::{once_on, walk};
 
-/// The `by` of one merge.
+/// The `by` of one merge, or the element that it gives to a set.
 pub struct Identity<'a> {
     program: &'a Program,
     target: u64,
@@ -129,17 +129,29 @@ fn numbered(identity: &Expr) -> Option<(i64, &Expr)> {
     Some((kind, parts.get(1)?))
 }
 
-pub fn identities(program: &Program) -> Vec<Identity<'_>> {
+fn identities(program: &Program) -> Vec<Identity<'_>> {
+    of_merges(program, |merge| merge.identity.is_some())
+}
+
+pub fn identities_and_elements(program: &Program) -> Vec<Identity<'_>> {
+    of_merges(program, |_| true)
+}
+
+fn of_merges(program: &Program, is_wanted: fn(&Merge) -> bool) -> Vec<Identity<'_>> {
     let mut all = Vec::new();
     for request in &program.requests {
         let scope = Scope::of(request);
         walk(&request.flow, &mut |step, way| {
-            let Op::Merge(merge) = &step.op else { return };
-            let once = once_on(way).map(|it| it.id);
-            all.extend(Identity::of(program, Some(request), &scope, step.id, merge).map(|it| Identity { once, ..it }));
+            if let Op::Merge(merge) = &step.op
+                && is_wanted(merge)
+            {
+                let (own, once) = (Identity::of(program, Some(request), &scope, step.id, merge), once_on(way));
+                all.extend(own.map(|it| Identity { once: once.map(|it| it.id), ..it }));
+            }
         });
     }
-    all.extend(program.rules.iter().filter_map(|it| Identity::of(program, None, &Scope::default(), it.id, &it.merge)));
+    let rules = program.rules.iter().filter(|it| is_wanted(&it.merge));
+    all.extend(rules.filter_map(|it| Identity::of(program, None, &Scope::default(), it.id, &it.merge)));
     all
 }
 
@@ -151,8 +163,9 @@ impl<'a> Identity<'a> {
         step: StepId,
         merge: &'a Merge,
     ) -> Option<Self> {
-        let whole = merge.identity.as_ref()?;
-        let (kind, written) = numbered(whole).map_or((None, whole), |(kind, written)| (Some(kind), written));
+        let whole = identity_of(program, merge)?;
+        let (kind, written) =
+            merge.identity.as_ref().and_then(numbered).map_or((None, whole), |(kind, written)| (Some(kind), written));
         let inlined = [written, whole].map(|it| inlined(program, scope, it));
         let [plain, stored] = inlined.each_ref().map(|it| Bytes::of(program, scope, it));
         let is_constant = |it| {
@@ -192,7 +205,10 @@ impl<'a> Identity<'a> {
 
     /// Whether a merge that does not follow the same `once` can make this increment too.
     pub fn is_shared_with(&self, other: &Identity) -> bool {
-        (self.request, self.once) != (other.request, other.once) && self.is_stored_like(other) && self.can_equal(other)
+        let are_two_rules = self.request.is_none() && self.step != other.step;
+        (are_two_rules || (self.request, self.once) != (other.request, other.once))
+            && self.is_stored_like(other)
+            && self.can_equal(other)
     }
 
     fn is_stored_like(&self, other: &Identity) -> bool {

@@ -13,6 +13,7 @@
 mod bytes;
 mod changes;
 mod clauses;
+mod counted;
 mod derived;
 mod effects;
 mod expiry;

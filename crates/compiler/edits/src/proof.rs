@@ -6,12 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Op, Program, Step, StepId};
+use becalm_ir::{Op, Program, Step};
 use becalm_syntax::Diagnostic;
 
+use crate::counted::counted_states;
 use crate::effects::{Effect, Effects};
-use crate::identities::{Identity, identities};
+use crate::identities::{Identity, identities_and_elements};
 use crate::meaning::text;
+use crate::{once_on, walk};
 
 pub const NEW_REQUEST: &str = "declare a new request, with another name and path";
 const ANOTHER_WAY: &str = "a repeat of this request could go another way than its first try";
@@ -19,7 +21,10 @@ const COUNTED_TWICE: &str = "a repeat of this request could be counted twice";
 
 /// What the proof for one request needs to know of the rest of both versions, the old one first.
 pub struct Versions<'a> {
+    programs: [&'a Program; 2],
     identities: [Vec<Identity<'a>>; 2],
+    /// The states whose elements the old version counts.
+    counted_states: BTreeSet<u64>,
     /// Each state that any request or rule looks at.
     states_in_use: [BTreeSet<u64>; 2],
 }
@@ -35,25 +40,54 @@ struct Proof<'p, 'a> {
 
 impl<'a> Versions<'a> {
     pub fn new(old: &'a Program, new: &'a Program) -> Versions<'a> {
-        Versions { identities: [old, new].map(identities), states_in_use: [old, new].map(states_in_use) }
+        let programs = [old, new];
+        let (identities, states_in_use) = (programs.map(identities_and_elements), programs.map(states_in_use));
+        Versions { programs, identities, counted_states: counted_states(old), states_in_use }
     }
 
-    /// The identity of a step of the old version, and that of one of the new.
-    pub fn identities_of(&self, steps: [StepId; 2]) -> Option<[&Identity<'a>; 2]> {
-        Some([self.identity(0, steps[0])?, self.identity(1, steps[1])?])
+    /// That of an increment or an element, and the side that has it: 0 for the old version, and 1 for the new. The rules that run
+    /// are those of the new one.
+    fn placed_identity(&self, side: usize, effect: &Effect) -> Option<(usize, &Identity<'a>)> {
+        let (side, step) = effect.rules.last().map_or((side, effect.step), |&rule| (1, rule));
+        Some((side, self.identities[side].iter().find(|it| it.step == step)?))
     }
 
-    /// The `side` is 0 for the old version, and 1 for the new.
-    pub fn identity(&self, side: usize, step: StepId) -> Option<&Identity<'a>> {
-        self.identities[side].iter().find(|it| it.step == step)
+    pub fn identity(&self, side: usize, effect: &Effect) -> Option<&Identity<'a>> {
+        self.placed_identity(side, effect).map(|it| it.1)
     }
 
-    /// Whether two workflows of one version can make the increment of this effect.
-    pub fn is_shared(&self, side: usize, effect: &Effect) -> bool {
-        effect.parts.as_ref().is_some_and(|parts| {
-            let own = self.identity(side, effect.step).expect("an increment has an identity");
-            !parts.has_all_of_its_once() || self.identities[side].iter().any(|it| own.is_shared_with(it))
+    /// Whether this is an increment, or an element that is counted.
+    fn adds_to_a_count(&self, effect: &Effect) -> bool {
+        let is_counted = effect.is_counted || effect.state.is_some_and(|it| self.counted_states.contains(&it));
+        effect.parts.is_some() && effect.level.is_none() && is_counted
+    }
+
+    /// Whether two workflows of one version can make the increment or the element of this effect.
+    fn is_shared(&self, side: usize, effect: &Effect) -> bool {
+        effect.parts.as_ref().zip(self.placed_identity(side, effect)).is_some_and(|(parts, (own_side, own))| {
+            !parts.has_all_of_its_once()
+                || self.identities[own_side].iter().any(|it| own.is_shared_with(it))
+                || self.has_another_source(side, effect)
         })
+    }
+
+    /// Whether the rule that derives this effect also runs on a merge that does not follow the same `once`.
+    fn has_another_source(&self, side: usize, effect: &Effect) -> bool {
+        let (program, new) = (self.programs[side], self.programs[1]);
+        let mut pending = Vec::from_iter(new.rules.iter().filter(|it| effect.rules.last() == Some(&it.id)));
+        let (mut sources, mut is_found) = (BTreeSet::new(), false);
+        while let Some(rule) = pending.pop() {
+            if sources.insert(new.first_name_of_state(rule.state)) {
+                pending.extend(new.rules.iter().filter(|it| it.merge.state == rule.state));
+            }
+        }
+        for request in program.requests.iter().filter(|_| !sources.is_empty()) {
+            walk(&request.flow, &mut |step, way| {
+                is_found |= matches!(&step.op, Op::Merge(it) if sources.contains(program.first_name_of_state(it.state)))
+                    && once_on(way).map(|it| it.id) != effect.once;
+            });
+        }
+        is_found
     }
 
     /// What stands in the way of the proof, for a request with these effects.
@@ -96,8 +130,8 @@ impl Proof<'_, '_> {
         let also_makes = |version: &Effects, own: &Effect, other: &Effect| {
             version.merges.iter().any(|it| it.is_like(other) && it.way.follows_from(&own.way))
         };
-        old.is_counted
-            && new.is_counted
+        self.versions.adds_to_a_count(old)
+            && self.versions.adds_to_a_count(new)
             && !old.way.parts_from(&new.way)
             && !also_makes(self.before, old, new)
             && !also_makes(self.after, new, old)
@@ -106,12 +140,14 @@ impl Proof<'_, '_> {
             && self.versions.is_shared(1, new)
     }
 
-    /// Whether no workflow, of either version, can make what another one makes with one of these.
+    /// Whether no workflow, of either version, can add to a count what another one adds with one of these.
     fn is_of_one_workflow(&self, old: &Effect, new: &Effect) -> bool {
-        let (Some(was), Some(now)) = (&old.parts, &new.parts) else {
-            return [old, new].iter().flat_map(|it| &it.parts).all(|it| it.has_all_of_its_once());
+        let Some((was, now)) =
+            old.parts.as_ref().zip(new.parts.as_ref()).filter(|_| self.versions.adds_to_a_count(old))
+        else {
+            return true;
         };
-        let [one, other] = self.versions.identities_of([old.step, new.step]).expect("an increment has an identity");
+        let [one, other] = [(0, old), (1, new)].map(|(side, it)| self.versions.identity(side, it).expect("it has one"));
         (was.has_its_once_where(now) || !one.can_equal(other))
             && !self.versions.is_shared(0, old)
             && !self.versions.is_shared(1, new)
@@ -209,7 +245,7 @@ fn changed_effect(old: &Effect, new: &Effect) -> Diagnostic {
         ),
         false => (
             "a repeat of this request could leave a second element",
-            "A set knows a repeat only by its being the same element.",
+            "A set knows a repeat only by its being the same element, whichever workflow makes it.",
         ),
     };
     Diagnostic::new(title, new.span, "the old version merges something else for the same request")

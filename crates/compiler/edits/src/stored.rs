@@ -35,13 +35,14 @@ fn reordered(old: &Program, new: &Program) -> Vec<(StepId, Diagnostic)> {
         let arm_of = |own: &Effect| {
             let [before, after] = [(0, &before), (1, &after)].map(|(side, all)| {
                 let merges = all.merges.iter().filter(|it| it.target == own.target && it.has_way_of(own));
-                merges.filter_map(|it| versions.identity(side, it.step)).collect()
+                merges.filter_map(|it| versions.identity(side, it)).collect()
             });
             Owner { before, after }
         };
         for (was, now) in before.merges.iter().flat_map(|was| after.merges.iter().map(move |now| (was, now))) {
-            let Some((old_parts, parts)) = was.parts.as_ref().zip(now.parts.as_ref()) else { continue };
-            let [one, other] = versions.identities_of([was.step, now.step]).expect("an increment has an identity");
+            let both = was.parts.as_ref().zip(now.parts.as_ref()).filter(|_| was.is_counted && now.is_counted);
+            let Some((old_parts, parts)) = both else { continue };
+            let [one, other] = [(0, was), (1, now)].map(|(side, it)| versions.identity(side, it).expect("it has one"));
             if after.lacks(was) && before.lacks(now) && parts.is_reordered(old_parts) && one.can_equal(other) {
                 let error = Diagnostic::new(TAKEN, now.span, "the parts of this identity have changed places")
                     .explain("Identities are stored without names, so `[2, 1]` would now pass for what was `[1, 2]`.");

@@ -72,14 +72,14 @@ impl Meanings<'_> {
             let Type::Record(parts) = ty else { break };
             (watched, ty) = (node("field", [watched, text(first_names(self.program, ty)[index])]), &parts[index].1);
         }
-        self.known.only_elements.extend(matches!(ty, Type::Set(_)).then_some((watched, from.element)));
         let mut copying = Vec::new();
         for &key in &from.entries {
             copying.push(node("for", [watched]));
             let value = node("entry", [watched]);
             self.known.only_entries.insert(watched, (key, value));
-            watched = value;
+            (watched, ty) = (value, if let Type::Map(_, item) = ty { item } else { ty });
         }
+        self.known.only_elements.extend(matches!(ty, Type::Set(_)).then_some((watched, from.element)));
         self.depth = from.depth;
         let facts = self.facts(&from.clauses, &rule.merge);
         self.depth = from.depth + 1;

@@ -209,13 +209,58 @@ fn a_shared_increment_moves_only_to_a_counter_that_is_not_read_with_the_first() 
     assert_eq!(said("unread"), "");
 }
 
-// Expected to fail: see docs/known-issues.md.
+const GIFTS: &str =
+    "state gifts at Fund: Set<{ id: Text, cents: Int }>  state copies at Fund: Set<{ id: Text, cents: Int }>
+    state by_day at Fund: Map<Int, Set<{ id: Text, cents: Int }>>  state seen at Fund: Map<Text, Flag>\n";
+
 #[test]
-#[should_panic(expected = "the edit needs no consent")]
 fn an_element_that_several_workflows_make_and_a_rule_counts_does_not_change() {
-    let steps = format!("{} |> merge «¦2 * »cents into gifts[fund]", edited(ONCE, ("once id", "once id, attempt")));
-    let rule = "state gifts at Fund: Set<Int>\nwatch gifts[k] as all |> merge it into raised[k] by it for it in all";
-    assert!(!said(", attempt: Int", &steps, rule).is_empty(), "the edit needs no consent");
+    let tries = edited(ONCE, ("once id", "once id, attempt"));
+    let doubled = "merge { id, cents: «¦2 * »cents } into gifts[fund]";
+    let count = |state| format!("watch {state}[k] as all |> merge it.cents into raised[k] by it.id for it in all\n");
+    let tiers = "if cents > «5¦9» => merge { id, cents: 2 } into gifts[fund] |> reply {} \n |> merge { id, cents: 1 } into gifts[fund]";
+    for (steps, rules) in [
+        (doubled, count("gifts")),
+        (tiers, count("gifts")),
+        (doubled, count("copies") + "watch gifts[k] as all |> merge it into copies[k] for it in all"),
+        (
+            &doubled.replace("gifts[fund]", "by_day[fund][1]"),
+            "watch by_day[k] as all |> merge it.cents into raised[k] by it.id for day, gifts in all for it in gifts"
+                .into(),
+        ),
+    ] {
+        let said = |once: &str| said(", attempt: Int", &format!("{once} |> {steps}"), &format!("{GIFTS}{rules}"));
+        assert!(said(&tries).contains("counted twice"), "{steps} {rules}");
+        assert_eq!(said(ONCE), "", "{steps} {rules}");
+    }
+    let flags = "watch seen[k] as all |> merge 1 into raised[k] by who for who, is_seen in all if is_seen";
+    let flag = format!("{tries} |> merge true into seen[fund][«id¦lower(id)»]");
+    assert!(said(", attempt: Int", &flag, &format!("{GIFTS}{flags}")).contains("counted twice"));
+    let other = "request tell(fund: Text, id: Text) = POST \"/tell\"\ntell |> merge { id, cents: 1 } into gifts[fund] |> reply {}";
+    assert!(said("", &format!("{ONCE} |> {doubled}"), &format!("{GIFTS}{}{other}", count("gifts"))).contains("twice"));
+    let unread = "watch gifts[k] as all |> merge 1 into raised[k] by it.id for it in all";
+    assert_eq!(said(", attempt: Int", &format!("{tries} |> {doubled}"), &format!("{GIFTS}{unread}")), "");
+}
+
+#[test]
+fn an_element_that_several_workflows_make_changes_freely_only_if_no_request_counts_it() {
+    for (steps, is_counted) in [
+        ("reply so far count(all)", true),
+        ("let some_of = [it.cents for it in all if it.cents > 1] |> reply so far total(some_of)", true),
+        ("merge 1 into till[fund] by it for it in all |> reply {}", true),
+        ("reply so far { all, n: count([1]) }", false),
+    ] {
+        let items = format!(
+            "{GIFTS}fn total(all: List<Int>) -> Int = count(all)
+            request list(fund: Text) = POST \"/list\"\nlist |> read gifts[fund] as all |> {steps}"
+        );
+        let said = |parts| {
+            let once = edited(ONCE, ("once id", parts));
+            said(", attempt: Int", &format!("{once} |> merge {{ id, cents: «¦2 * »cents }} into gifts[fund]"), &items)
+        };
+        assert_eq!(said("once id, attempt").contains("second element"), is_counted, "{steps}");
+        assert_eq!(said("once id"), "", "{steps}");
+    }
 }
 
 #[test]
