@@ -1,11 +1,13 @@
-# 2777. After a forced recovery, a take hangs while `status` passes
+# 2777. After a forced recovery, a take hung while `status` passed
 
-An independent test found it, first in [a record under load](../testers-0.7.0.md), and **it is open.** No fix has been tried.
+**Found** by an independent test, first in [a record under load](../testers-0.7.0.md).
 
-**Seen.** One shard of two was recovered from a replica that knew only the start of a take, whose checkout had been declined. 75 s after `resume`, the checkout got 504 and its item had no unit for sale. `status` passed, and `cancel` refused. It lasts until the group's leader changes.
+**Seen.** One shard of two was recovered from a replica that knew only the start of a take, whose checkout had been declined. 75 s after `resume`, the checkout got 504 and its item had no unit for sale. It lasted until the group's leader changed.
 
-**Cause.** By reading, the shard that was not held drops the repeated take unanswered, since it is below a watermark. The step would give up, but its `has_met_a_hold` is never cleared.
+**Cause.** A counter drops a take that its watermark has passed, so the step can only give up. But a step that had once met a held shard never gave up.
 
-**Direction.** Clear that once the shard is resumed, have a counter answer a spent take, and let `status` fail for a workflow that stays at one step.
+**Fix.** It waits on only while some shard that has yet to answer is held, by that shard's last word. It then has one more period to be answered in, and gives up as any step does. A take that cannot give up is suspended, and no watermark turns that away.
 
-**Test.** [`recovered_take_hangs_and…`](../../verify/bugs/recoveries/recovered_take_hangs_and_status_passes.py) is expected to fail. It showed in three runs of four.
+**Test.** `a_take_that_a_watermark_has_passed_gives_up_once_the_shard_that_kept_it_waiting_is_resumed`.
+
+**Not done.** A counter still does not answer such a take, so the step ends some seconds after `resume`, and not at once.

@@ -129,7 +129,11 @@ impl Caller {
         }
     }
 
-    pub fn has_met_a_hold(&mut self, rpc: RpcId) -> bool {
-        self.rpcs.get(rpc).is_some_and(|rpc| rpc.has_met_a_hold)
+    /// Whether a held shard has kept the RPC waiting since this was last asked. A shard counts as held until it says otherwise.
+    pub fn has_met_a_hold(&mut self, env: &Env, rpc: RpcId) -> bool {
+        let Some(rpc) = self.rpcs.get(rpc).filter(|it| it.has_met_a_hold) else { return false };
+        let mut unfinished = rpc.work.sub_requests.iter().filter(|it| !matches!(it.exchange, Exchange::Done(_)));
+        rpc.has_met_a_hold = unfinished.any(|it| self.peers.is_held(env, it.target.0));
+        true
     }
 }

@@ -2,7 +2,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, FLOWS, SETS};
+use crate::cluster::{Cluster, FLOWS, SETS, UNITS};
 use crate::program::{role, show};
 use crate::reconciling::{recover_and_hold, resume};
 use crate::steps_after_a_call::{call, running};
@@ -77,4 +77,37 @@ pub fn a_take_that_its_counter_still_holds_is_committed_after_a_recovery() {
         cluster.answer_halted_calls(200);
         assert_eq!([cluster.ask(&format!("buy {key} 1")), cluster.ask("count u")], ["Done".into(), left]);
     }
+}
+
+#[test]
+fn a_take_that_a_watermark_has_passed_gives_up_once_the_shard_that_kept_it_waiting_is_resumed() {
+    static WITHDRAWING: Program = role(
+        1,
+        &[(0, 1, |cx, _| {
+            Box::pin(async move {
+                let taken = cx.perform(1, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+                if taken == Outcome::Done {
+                    cx.perform(2, Op::Settle { holds: vec![(1, Verdict::Release)] }).await;
+                }
+                show(taken)
+            })
+        })],
+    );
+    let mut cluster = running(&WITHDRAWING);
+    while cluster.leader(FLOWS) == FLOWS[2] {
+        cluster.start(FLOWS[2]);
+        cluster.wait(5 * SECOND);
+    }
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 10);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.cut_links.clear();
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("buy k 1"), "Done");
+    recover_and_hold(&mut cluster, &[FLOWS, UNITS]);
+    assert_eq!(cluster.workflows(cluster.leader(FLOWS)).len(), 1);
+    resume(&mut cluster);
+    cluster.wait(15 * SECOND);
+    assert_eq!(cluster.workflows(cluster.leader(FLOWS)).len(), 0, "the take still waits");
 }
