@@ -118,6 +118,7 @@ fn route_again(env: &Env, exchange: &LeaderExchange) -> Option<Work> {
         LeaderRequest::ListRequests { ref key, .. } | LeaderRequest::AuditErasure { ref key, .. } => of_key(key),
         LeaderRequest::Confirm(ref take) => of_key(&take.key),
         LeaderRequest::Reconcile { ref correction, .. } => correction.group(env)?,
+        LeaderRequest::AuditLock { home, .. } => layout.group_at(exchange.group().shard.tier, home),
         LeaderRequest::Watermark { of, .. } => of.group(layout),
         LeaderRequest::ListHolds { .. } | LeaderRequest::ListValues { .. } | LeaderRequest::ListVerdicts { .. } => {
             return None;

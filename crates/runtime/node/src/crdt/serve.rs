@@ -32,7 +32,11 @@ impl Replica {
         ) {
             return covered("heavy value waited for a checkpoint");
         }
-        if !is_catching_up && request.shows_or_adds_facts() && !self.is_audited(disk, key) {
+        let is_fence = matches!(request, ToReplica::Fence { .. });
+        if !is_catching_up
+            && request.shows_or_adds_facts()
+            && (!self.is_audited(disk, key) || !is_fence && self.may_lack_a_fence(disk, key))
+        {
             return self.reply(env, key, (to, correlation_id), FromReplica::Frozen(Phase::default()), false);
         }
         let (request, is_claim) = match request {
@@ -202,7 +206,11 @@ impl Replica {
 
     /// The facts with which [`Replica::serve`] would answer a read now, if the key is open. They may not be durable yet.
     pub fn open_facts<'d>(&mut self, disk: &'d mut Disk, key: &Key) -> Option<FactsRef<'d>> {
-        if !disk.keys.owns(key) || disk.lacks_room_for(key, false) || !self.is_audited(disk, key) {
+        if !disk.keys.owns(key)
+            || disk.lacks_room_for(key, false)
+            || !self.is_audited(disk, key)
+            || self.may_lack_a_fence(disk, key)
+        {
             return None;
         }
         self.large.write_back(&mut disk.cache, key);

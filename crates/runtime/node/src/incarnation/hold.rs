@@ -14,7 +14,7 @@ use crate::FoundingKind;
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::{Disk, Record};
-use crate::wire::{Founding, Heartbeat};
+use crate::wire::{Founding, Heartbeat, HoldState};
 
 const IF_NEVER_HELD: &str = "If 0.1.0 recovered it, it was never held, and what it forgot can be paid for or sold again: \
                              see `A recovery under 0.1.0` in docs/operations/recovery.md";
@@ -98,6 +98,14 @@ impl Lifecycle {
         (!self.is_hold_unknown).then_some(env.held.is_some())
     }
 
+    pub fn hold_state(&self, env: &Env) -> Option<HoldState> {
+        self.known_hold(env).map(|is_held| match (is_held, env.owes_seals) {
+            (true, _) => HoldState::Held,
+            (false, true) => HoldState::OwesSeals,
+            (false, false) => HoldState::NotHeld,
+        })
+    }
+
     /// Records the hold of a replica that did not know it, now that it has a group that `was_forced` to recover, or not.
     pub fn learn_hold(&mut self, env: &mut Env, disk: &mut Disk, was_forced: bool) {
         self.is_hold_unknown = false;
@@ -117,7 +125,7 @@ impl Lifecycle {
     }
 
     pub fn resume_if_a_peer_has(&mut self, env: &mut Env, disk: &mut Disk, heartbeat: &Heartbeat) {
-        if heartbeat.is_held == Some(false) && heartbeat.founding.is(&self.identity.founding) {
+        if heartbeat.is_held() == Some(false) && heartbeat.founding.is(&self.identity.founding) {
             self.resume(env, disk, heartbeat.founding.nonce);
         }
     }

@@ -28,6 +28,7 @@ impl Leader {
                 let own = hashes(&layout.partitions_of(self.group));
                 own.start <= asked.start && asked.start < asked.end && asked.end <= own.end
             }
+            LeaderRequest::AuditLock { home, .. } => layout.partitions_of(self.group).contains(home),
             LeaderRequest::Watermark { of, tier, partitions } => {
                 Sender::are_in(&Sender::partitions(*tier, partitions), layout)
                     && of.is_in(layout)

@@ -13,7 +13,7 @@ use crate::env::Env;
 use crate::incarnation::{GroupProgress, note_hold};
 use crate::sim_hooks::covered;
 use crate::storage::{GroupRecord, Record};
-use crate::wire::{Founding, Header, Heartbeat, LogEnd, PerGroup};
+use crate::wire::{Founding, Header, Heartbeat, HoldState, LogEnd, PerGroup};
 use crate::{FoundingKind, Term};
 
 impl StorageNode {
@@ -58,6 +58,9 @@ impl StorageNode {
             members.for_each(|(member, term)| member.group.forgo_votes_up_to(term));
         }
         self.lifecycle.resume_if_a_peer_has(env, &mut self.disk, heartbeat);
+        if heartbeat.hold == Some(HoldState::OwesSeals) && !self.lifecycle.is_serving() {
+            self.replica.audit.join_peers(heartbeat.founding.nonce);
+        }
         let progress = self.group_progress();
         self.lifecycle.note_committed(&progress);
         self.lifecycle.review_intent(env.now, || progress);
@@ -72,7 +75,7 @@ impl StorageNode {
             self.found(env, caller, &progress);
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
             self.lifecycle.note_predecessor(env.now, peer, header);
-            note_hold(env, &mut self.disk, &heartbeat.founding, heartbeat.is_held != Some(false));
+            note_hold(env, &mut self.disk, &heartbeat.founding, heartbeat.is_held() != Some(false));
             self.begin_new_incarnation(env, heartbeat.founding, delegated);
             self.replica.reservations.cancel_promotions(env, caller);
             if self.lifecycle.identity.is_unvetted {

@@ -22,7 +22,7 @@ pub struct Heartbeat {
     pub delegated: PerGroup<Option<LogEnd>>,
     pub founding: Founding,
     /// Whether the sender takes that founding to be held, if it knows.
-    pub is_held: Option<bool>,
+    pub hold: Option<HoldState>,
     /// The stand-ins that have handed over to the sender's data.
     pub stand_ins: Incarnations,
     /// A digest of the sender's data, if it is waiting.
@@ -40,6 +40,20 @@ pub struct Heartbeat {
     pub low_on_space: bool,
     /// Whether a part of the sender's store cannot be read.
     pub is_unreadable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldState {
+    NotHeld,
+    Held,
+    /// The shard is resumed, but the sender still owes an audit of seals. A new replica then makes one too.
+    OwesSeals,
+}
+
+impl Heartbeat {
+    pub fn is_held(&self) -> Option<bool> {
+        self.hold.map(|it| it == HoldState::Held)
+    }
 }
 
 /// How a replica keeps up with its shard. See [`crate::lag::Verdict`].

@@ -56,15 +56,26 @@ pub enum LeaderRequest {
     /// Asks the group that decides on a key's end what became of a merge that found the key open, and then gone. The merge
     /// `is_young` if it had begun less than a lifetime before. Gives `Done`, `Sealed`, `Expired` or `MaybeMerged`.
     JudgeMerge { role: RoleId, table: TableId, key: Bytes, facts: crate::Facts, is_young: bool },
-    /// Asks what the group has decided of a key. Gives `Expired` if it is erased, `Late` if its lifetime has passed, or else `Sealed` or `Done`.
+    /// Asks what the group has decided of a key. Gives `Expired` if it is erased, `Late` if its lifetime has passed, or else as
+    /// `AuditLock` does.
     AuditKey { table: TableId, key: Bytes },
     /// Asks for the verdicts of the first of these hashes: those of erased keys, and perhaps of sealed and expired ones. Gives them,
-    /// and the hash at which they end, encoded as its one value.
+    /// the hash at which they end, and with seals each [`ListedLock`], encoded as its one value.
     ListVerdicts { hashes: Range<u64>, with_seals: bool },
     /// Asks for the answers and the workflows at a role's key, from a hash on. Gives what [`super::Lookup::Requests`] does.
     ListRequests { role: RoleId, key: Bytes, from: u64 },
     /// Gives `Expired` if the key may have been erased for this long, and otherwise `Done`.
     AuditErasure { table: TableId, key: Bytes, span: Micros },
+    /// Asks what has become of a lock that an audit has met. Gives `Sealed`, `Busy` while the key is locked, or else `Done`.
+    AuditLock { home: Partition, table: TableId, key: Bytes },
+}
+
+/// A key that some workflow of the partition `home` has locked.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListedLock {
+    pub home: Partition,
+    pub table: TableId,
+    pub key: Bytes,
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

@@ -6,6 +6,7 @@ use becalm_node::*;
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
 use crate::expiry::{EXPIRING, cluster_of};
 use crate::program::{SCHEMA, role, show};
+use crate::reconciling::resume;
 use crate::scripts;
 
 const SURVIVOR: NodeId = SETS[2];
@@ -101,17 +102,94 @@ fn a_seal_with_no_note_expires() {
     assert_eq!(cluster.ask("read old"), "Expired");
 }
 
+/// A workflow has sealed the empty key `k` and waits for its call. The key's shard has forgotten the fence, and is resumed.
+fn with_a_forgotten_fence(script: &str, wait: Micros) -> Cluster {
+    let mut cluster = cluster_of(&scripts::ROLES);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("");
+    assert_eq!(cluster.ask(&format!("run k 1 {script}")), "504");
+    cluster.wait(wait);
+    assert_eq!(crate::suspension::suspended(&cluster), u64::from(wait > 0));
+    recover(&mut cluster);
+    assert_eq!(["add k a", "add other a"].map(|it| cluster.ask(it)), ["504", "Done"]);
+    assert_eq!(is_auditing(&cluster), [false; 3], "the lock holds up no resumption");
+    resume(&mut cluster);
+    cluster
+}
+
 #[test]
-fn a_commit_whose_fence_was_forgotten_still_ends_the_adds() {
+fn a_key_whose_fence_was_forgotten_takes_no_add_before_its_commit_or_after_it() {
+    for wait in [0, 60 * SECOND] {
+        let cluster = &mut with_a_forgotten_fence("scC", wait);
+        assert_eq!(["add k b", "read k"].map(|it| cluster.ask(it)), ["504", "503"]);
+        SETS.into_iter().for_each(|node| cluster.start(node));
+        cluster.start(cluster.leader(FLOWS));
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.ask("add k c"), "504");
+        cluster.stuck = None;
+        cluster.wait(90 * SECOND);
+        assert_eq!(["run k 1 scC", "add k a"].map(|it| cluster.ask(it)), [":sealed :called:committed", "500"]);
+        assert_eq!(crate::exports::under_seal_without_note(cluster, "k"), "");
+    }
+}
+
+#[test]
+fn a_key_whose_fence_was_forgotten_takes_no_add_after_new_disks() {
+    let cluster = &mut with_a_forgotten_fence("scC", 0);
+    for node in SETS {
+        cluster.restart_with(node, Data::default());
+        cluster.wait(10 * SECOND);
+    }
+    assert_eq!(["add k b", "add other b"].map(|it| cluster.ask(it)), ["504", "Done"]);
+}
+
+#[test]
+fn a_key_whose_fence_was_forgotten_opens_at_its_release_and_then_needs_no_audit() {
+    let cluster = &mut with_a_forgotten_fence("scR", 0);
+    cluster.stuck = None;
+    cluster.wait(30 * SECOND);
+    cluster.cut_off.extend(FLOWS);
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(3 * SECOND);
+    assert_eq!((cluster.ask("add k b"), is_auditing(cluster)), ("Done".into(), [false; 3]));
+}
+
+#[test]
+fn a_key_that_is_asked_about_during_the_audit_waits_for_its_lock() {
     let cluster = &mut cluster_of(&scripts::ROLES);
     cluster.cut_off.insert(SURVIVOR);
     cluster.stuck = Some("");
     assert_eq!(cluster.ask("run k 1 scC"), "504");
+    cluster.cut_off.extend(FLOWS);
     recover(cluster);
-    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.cut_off.clear();
+    assert_eq!([(); 4].map(|()| cluster.ask("add k a")), ["504"; 4]);
+}
+
+#[test]
+fn a_key_that_one_group_seals_for_all_waits_for_its_lock_too() {
+    static GLOBAL: Schema = Schema { edition: Edition { global_seals: &[(0, 1)], ..Edition::NONE }, ..SCHEMA };
+    static ROLES: [Program; 3] = [
+        Program { schema: &GLOBAL, ..scripts::ROLES[0] },
+        Program { schema: &GLOBAL, ..role(1, &[(0, 1, seal_another_key)]) },
+        Program { schema: &GLOBAL, ..scripts::ROLES[2] },
+    ];
+    fn seal_another_key(cx: Cx, _: &[u8]) -> Flow {
+        Box::pin(async move {
+            cx.perform(1, Op::Seal { table: 0, key: b"k"[..].into() }).await;
+            cx.perform(2, crate::steps_after_a_call::call(b"k")).await;
+            show(cx.perform(3, Op::Settle { holds: vec![(1, Verdict::Release)] }).await)
+        })
+    }
+    let cluster = &mut cluster_of(&ROLES);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("run all 1 -"), "504");
+    recover(cluster);
+    assert_eq!(["add k a", "add other a"].map(|it| cluster.ask(it)), ["504", "Done"]);
     cluster.stuck = None;
-    cluster.wait(20 * SECOND);
-    assert_eq!(["add k b", "add k a"].map(|it| cluster.ask(it)), ["500"; 2]);
+    cluster.wait(30 * SECOND);
+    assert_eq!(cluster.ask("add k a"), "Done");
 }
 
 #[test]

@@ -2,21 +2,23 @@
 //!
 //! It owes one after a forced recovery, and when a state has become erasable. It copies those groups' markers as
 //! [verdicts](crate::crdt::retention::verdicts), and then sweeps its own keys. Until the copy is whole, it asks about each key before it
-//! serves it. A restart makes an audit begin again. `journal/audit-of-keys.md` has the reasons.
+//! serves it. It also learns which keys are [locked](super::locked_keys). A restart makes an audit begin again, until the last of
+//! those locks has gone. `journal/audit-of-keys.md` has the reasons.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bytes::try_decode;
 use crate::caller::{Caller, Owner, RpcId, Work};
+use crate::crdt::retention::locked_keys::LockedKeys;
 use crate::crdt::retention::verdicts::{Fate, fate_of_sealed, verdict_of_seal};
 use crate::crdt::{Replica, Source, StoredValue};
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::covered;
-use crate::storage::key::{Hashes, Key, Space, hash_of, hashes, is_tombstone, split};
+use crate::storage::key::{Hashes, Key, Space, hash_of, hashes, is_tombstone, partition_of, split};
 use crate::storage::{Disk, Meta, Record, Sweep};
 use crate::stored::parts::Head;
 use crate::stored::record::SavedAudit;
-use crate::wire::{LeaderRequest, Phase};
+use crate::wire::{LeaderRequest, ListedLock, Phase};
 use crate::{Bytes, MILLISECOND, Micros, Outcome, RoleId, Status, TableId, TableKind, TierId, Time, partition_of_hash};
 
 /// The pause after each page of verdicts.
@@ -33,6 +35,9 @@ pub struct Audit {
     reviewed: Option<u64>,
     states: Vec<State>,
     run: Option<Run>,
+    locked: LockedKeys,
+    /// The nonce of the founding under which a peer owed an audit of seals, while this replica did not serve yet.
+    owed_by_a_peer: Option<u64>,
 }
 
 /// A lattice of this shard on whose keys some role decides.
@@ -67,7 +72,15 @@ struct Run {
 
 impl Audit {
     pub(in crate::crdt) fn recover(disk: &Disk) -> Audit {
-        Audit { saved: disk.meta(Meta::Audit).unwrap_or_default(), reviewed: None, states: Vec::new(), run: None }
+        let saved = disk.meta(Meta::Audit).unwrap_or_default();
+        Audit {
+            saved,
+            reviewed: None,
+            states: Vec::new(),
+            run: None,
+            locked: LockedKeys::default(),
+            owed_by_a_peer: None,
+        }
     }
 
     pub fn replay(&mut self, saved: SavedAudit) {
@@ -81,6 +94,13 @@ impl Audit {
     /// Has the replica look again at which states are erasable.
     pub fn review(&mut self) {
         self.reviewed = None;
+    }
+
+    /// Has a new replica audit seals as its peers do, even if the shard has been resumed. It could not copy their locked keys.
+    pub fn join_peers(&mut self, founding: u64) {
+        if self.owed_by_a_peer.replace(founding) != Some(founding) {
+            self.review();
+        }
     }
 
     pub fn is_unfinished(&self) -> bool {
@@ -98,7 +118,8 @@ impl Audit {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        self.run.as_ref().map(|run| if run.tiers.is_empty() { run.sweep.step_at } else { run.page_at })
+        let of_run = self.run.as_ref().map(|run| if run.tiers.is_empty() { run.sweep.step_at } else { run.page_at });
+        of_run.into_iter().chain(self.locked.next_timer()).min()
     }
 
     pub(in crate::crdt) fn note_verdict(&mut self) {
@@ -111,13 +132,15 @@ impl Audit {
 
     /// Begins the audit that the replica owes under its present founding, if any. This must come before it serves a key.
     pub fn follow(&mut self, env: &mut Env, disk: &mut Disk, caller: &mut Caller, founding: u64) {
+        env.owes_seals = self.saved.owes_seals;
         if self.reviewed.replace(founding) == Some(founding) {
             return;
         }
         let (states, mut saved) = (states_of(env), self.saved.clone());
-        let is_relevant = |it: &State| it.is_erasable || env.held.is_some() || saved.owes_seals;
+        let is_after_a_recovery = env.held.is_some() || self.owed_by_a_peer == Some(founding);
+        let is_relevant = |it: &State| it.is_erasable || is_after_a_recovery || saved.owes_seals;
         if saved.founding != founding && states.iter().any(is_relevant) {
-            saved.owes_seals |= env.held.is_some();
+            saved.owes_seals |= is_after_a_recovery;
             (saved.founding, saved.erased) = (founding, Vec::new());
         }
         if self.run.is_some() && states == self.states && saved == self.saved {
@@ -157,7 +180,7 @@ impl Audit {
     fn finish(&mut self, disk: &mut Disk) {
         covered("audit of keys ended");
         let erased = self.states.iter().filter(|it| it.is_erasable).map(|it| it.table).collect();
-        self.save(disk, SavedAudit { erased, owes_seals: false, ..self.saved });
+        self.save(disk, SavedAudit { erased, owes_seals: !self.locked.is_empty(), ..self.saved });
         self.run = None;
     }
 }
@@ -257,8 +280,19 @@ impl Replica {
         true
     }
 
+    /// Whether the key is open here although a workflow may hold it. If so, this finds out, and then wakes the key's waiters.
+    pub(in crate::crdt) fn may_lack_a_fence(&mut self, disk: &mut Disk, key: &Key) -> bool {
+        let may_lack = self.audit.locked.contains(key) && StoredValue::decode(disk.cache.get(key)).phase.is_open();
+        if may_lack {
+            covered("key waited for a lock whose fence was forgotten");
+            self.audit.locked.ask_soon(key);
+        }
+        may_lack
+    }
+
     /// Takes the audit's next step, if that is due.
     pub fn advance_audit(&mut self, env: &mut Env, disk: &mut Disk, caller: &mut Caller) {
+        self.audit.locked.ask(env, caller);
         let Audit { run: Some(run), saved, .. } = &mut self.audit else { return };
         if !run.tiers.is_empty() {
             run.ask_about_wanted_keys(env, caller);
@@ -292,6 +326,15 @@ impl Replica {
 
     /// Handles a group's answer to the question with this number.
     pub fn audit_answered(&mut self, env: &mut Env, disk: &mut Disk, number: u64, outcome: Outcome) {
+        if let Some(key) = self.audit.locked.answered(number, matches!(outcome, Outcome::Done | Outcome::Sealed)) {
+            if outcome == Outcome::Sealed {
+                self.impose(disk, &key, Fate::Sealed);
+            }
+            if self.audit.run.is_none() && self.audit.locked.is_empty() {
+                self.audit.finish(disk);
+            }
+            return self.waiters.wake(&key);
+        }
         let Some(run) = &mut self.audit.run else { return };
         match run.asked.remove(&number) {
             None => {}
@@ -310,6 +353,12 @@ impl Replica {
                         let fate = fate_of_sealed(disk, &key, |fence| fence.0 == token);
                         self.impose(disk, &key, fate)
                     }
+                    Outcome::Busy if self.audit.saved.owes_seals => {
+                        let table = split(Space::Lattice, &key).expect("it is a lattice's key").0;
+                        let tier =
+                            env.config.layout.tier_with(env.known_table(table).sealed_at.expect("it is audited"));
+                        self.audit.locked.add(env.now, key.clone(), (tier, partition_of(&key)))
+                    }
                     _ => {}
                 }
             }
@@ -321,9 +370,13 @@ impl Replica {
         let run = self.audit.run.as_mut().expect("it has asked");
         run.page_at = env.now + PAUSE;
         let Outcome::Values(values) = outcome else { return };
-        let page = values.iter().flatten().find_map(|it| try_decode::<(Vec<Bytes>, u64)>(it));
-        let Some((mut verdicts, end)) = page else { return };
-        let (_, left) = run.tiers.last_mut().expect("it has asked");
+        let page = values.iter().flatten().find_map(|it| try_decode::<(Vec<Bytes>, u64, Vec<ListedLock>)>(it));
+        let Some((mut verdicts, end, locks)) = page else { return };
+        let (tier, left) = run.tiers.last_mut().expect("it has asked");
+        for ListedLock { home, table, key } in locks.into_iter().filter(|it| run.tables.contains(&it.table)) {
+            let key = Some(disk.keys.lattice(table, &key)).filter(|key| disk.keys.owns(key));
+            key.into_iter().for_each(|key| self.audit.locked.add(env.now, key, (*tier, home)));
+        }
         left.start = end.max(left.start);
         if left.is_empty() {
             run.tiers.pop();

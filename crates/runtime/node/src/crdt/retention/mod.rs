@@ -2,5 +2,6 @@
 
 pub mod audit;
 pub mod expiry;
+mod locked_keys;
 pub mod tombstones;
 pub mod verdicts;

@@ -6,10 +6,11 @@ use super::idle_keys::{decision_of, end_of_seal};
 use crate::bytes::{decode, encode, try_decode};
 use crate::crdt::{verdict_of_fence, verdict_of_seal};
 use crate::leader::Context;
+use crate::leader::scheduler::stored_lock;
 use crate::leader::workflow::was_sealed;
 use crate::storage::key::{Hashes, Space, in_space, split};
 use crate::stored::{Marker, Name};
-use crate::wire::LeaderRequest;
+use crate::wire::{LeaderRequest, ListedLock};
 use crate::{Bytes, Outcome};
 
 /// An answer reads about this much of the store.
@@ -18,7 +19,6 @@ const BYTES_PER_PAGE: usize = 128 << 10;
 impl Context<'_> {
     pub fn answer_audit(&self, request: LeaderRequest) -> Outcome {
         match request {
-            LeaderRequest::ListVerdicts { hashes, with_seals } => self.list_verdicts(hashes, with_seals),
             LeaderRequest::AuditErasure { table, key, span } => {
                 let is_old = |role| self.is_key_erased(table, &key) && self.may_be_erased_for(role, &key, span);
                 if self.env.eraser_of(table).is_some_and(is_old) { Outcome::Expired } else { Outcome::Done }
@@ -40,10 +40,15 @@ impl Context<'_> {
         }
     }
 
-    fn list_verdicts(&self, hashes: Hashes, with_seals: bool) -> Outcome {
+    pub fn list_verdicts(
+        &self,
+        hashes: Hashes,
+        with_seals: bool,
+        other_locks: impl Fn(&Hashes) -> Vec<ListedLock>,
+    ) -> Outcome {
         let is_wanted = |key: &[u8], _, value: &[u8]| match split(Space::Group, key) {
             _ if value.is_empty() => false,
-            Some((_, [Name::SEALED, ..])) => with_seals,
+            Some((_, [Name::SEALED | Name::LOCK, ..])) => with_seals,
             Some((_, [Name::MARKER, ..])) => match decode(value) {
                 Marker::Erased(_) | Marker::ErasedAt(..) => true,
                 Marker::Sealed | Marker::Expired(..) | Marker::Expiring(_) => with_seals,
@@ -54,13 +59,15 @@ impl Context<'_> {
             _ => false,
         };
         let hashes = hashes.start..hashes.end.min(hashes.start + self.disk.hashes_per_search());
-        let (found, end) = self.disk.cache.search_hashes(Space::Group, hashes, BYTES_PER_PAGE, is_wanted);
+        let (found, end) = self.disk.cache.search_hashes(Space::Group, hashes.clone(), BYTES_PER_PAGE, is_wanted);
         let mut verdicts = Vec::new();
+        let mut locks = if with_seals { other_locks(&(hashes.start..end)) } else { Vec::new() };
         for key in found {
             match split(Space::Group, &key) {
                 // The key may be of another partition than the workflow that sealed it.
                 Some((table, [Name::SEALED, name @ ..])) => verdicts
                     .extend(try_decode(name).map(|it| verdict_of_seal(self.disk, &self.disk.keys.lattice(table, it)))),
+                Some((_, [Name::LOCK, ..])) => locks.extend(stored_lock(&key)),
                 _ => {
                     let marker: Marker = decode(&self.disk.cache.get_uncached(&key));
                     let verdict = marker.tombstone().unwrap_or_else(|| in_space(Space::Lattice, &key));
@@ -70,6 +77,6 @@ impl Context<'_> {
             }
         }
         let verdicts = verdicts.iter().map(|it| Bytes::from(&it[..]));
-        Outcome::Values(vec![Some(encode(&(Vec::from_iter(verdicts), end)).into())])
+        Outcome::Values(vec![Some(encode(&(Vec::from_iter(verdicts), end, locks)).into())])
     }
 }

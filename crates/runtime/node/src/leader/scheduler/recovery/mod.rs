@@ -2,4 +2,5 @@
 
 pub mod findings;
 pub mod forgotten_takes;
+pub mod locks;
 pub mod reconcile;

@@ -26,7 +26,9 @@ use crate::leader::workflow::{SchedulerState, State, Workflow, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Key, partition_of};
 use crate::stored::Recoveries;
-use crate::{Fence, FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, Verdict, WorkflowNumber};
+use crate::{
+    Bytes, Fence, FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, TableId, Verdict, WorkflowNumber,
+};
 
 /// Whether an operator has barred the request whose answer would be stored under this name.
 pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
@@ -216,6 +218,11 @@ impl Workflow {
             _ if op.may_give_up() && !self.may_have_forgotten_effects(shared) => WhenHeld::GivesUp,
             _ => WhenHeld::Waits,
         }
+    }
+
+    /// The keys that the workflow is sealing, holds or is letting go of.
+    pub fn locked_keys(&self, env: &Env) -> impl Iterator<Item = (TableId, Bytes)> + use<> {
+        self.obligations.claims(env).locks.into_iter().map(|(key, _)| key)
     }
 
     /// The takes that the workflow holds.
