@@ -11,3 +11,12 @@
 **Test.** `every_answer_but_a_success_needs_a_word_on_doubt`, which used to demand the opposite of a 402.
 
 **Cost.** A program with an unmarked 402 needs one more line. The fixtures of earlier formats are built with `--served`.
+
+## A 2xx that is a refusal
+**Seen,** by reading. Some services say `200 {"ok": false}` before they look a key up, and a program that released its holds on that hid an earlier charge in the same way.
+
+**Fix.** A 2xx must say `when in doubt` too if it has an arm, or if a test of its body chooses between going on and a `release` or an `error`. A `GET` changes nothing, and is exempt. Quillmart's `paid` is neither, and its `unfinished` had the mark.
+
+**Test.** `a_success_that_the_program_takes_for_a_refusal_needs_a_word_on_doubt`.
+
+**Left.** A program with no holds that tests a 2xx and only replies with its own word for a refusal cannot be told from one that reports a success.
