@@ -48,7 +48,7 @@ The judge accepts about as many random edits as before: 29% against 29%. An edit
 
 The oracle has since gained three checks. Two take a pair of workflows, one on each side of the edit: they may not count twice what both versions count once, or the reverse.
 The third demands, as the fuzzer of 0.6.0 did, that no version refuses a request which the other takes to an effect that both have. It still lets the statuses differ after all effects.
-With them and the fixes of 2543 to 2547, 5,400 seeds had 48,152 edits judged, 13,567 accepted with no option and 4,836 with consent. One was harmful, and is [open](bugs/2545-shared-increment-after-a-once.md).
+With them and the fixes of 2543 to 2547, 5,400 seeds had 48,152 edits judged, 13,567 accepted with no option and 4,836 with consent. One was harmful, and has been [mended](bugs/2545-shared-increment-after-a-once.md).
 The oracle compares two workflows only within one counter, and not across an edit that had consent.
 
 ## Wrong guesses
@@ -58,8 +58,8 @@ The oracle compares two workflows only within one counter, and not across an edi
 
 ## What is left
 - Expressions are still compared by digests, with constants folded by tests on those. One evaluator, shared with the interpreter, would remove that second copy of the language.
-- `stored.rs` looks for named harms, and is no proof. An identity that keeps its type and changes its value, as `id + 1` does, can meet a stored one, and needs only consent. So does a new amount in a merge that two requests share.
-- Against a version that is no longer served, a rule is refused only if a merge has gone, and not if it has only changed. And a request that is added after an identity was renumbered does not meet what was stored before that.
+- `stored.rs` looks for named harms, and is no proof. Since [2547](bugs/2547-consent-waived-harm-to-stored-facts.md) those include other arithmetic in an identity, and a new amount in a merge that two requests share. An identity that takes another parameter of the same type needs only consent, since that may be a new name.
+- Against a version that is no longer served, a rule is not refused for a merge that has kept its identity, unless the rule has that merge's old amount. And a request that is added after an identity was renumbered does not meet what was stored before that.
 - A step that can fail after all of a request's effects needs no consent, so a repeat can get its error, as a first try would. A webhook's new `Option` is taken to fit what its sender sends.
 - The fuzzer has no claims, takes, seals by a workflow or settings.
 - `check` on 400 requests that all change their identity in one counter takes 6 s, where it took 0.2 s, since it compares each two. Quillmart takes 0.02 s.

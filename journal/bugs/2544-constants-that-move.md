@@ -10,4 +10,11 @@
 
 **Test.** `no_arm_takes_over_the_constants_of_another` and `no_request_takes_over_the_constants_of_a_retired_one`. They were not run without the fix; the tester's script was.
 
-**Left.** Arms with no `once` of their own are known by their tests. If such a test changes in the same edit, consent to repeats is enough. `arms_keep_their_constants_while_their_test_changes` shows that, and is expected to fail.
+## Arms whose tests change
+**Seen.** Arms with no `once` of their own were known by their tests. If such a test changed in the same edit, consent to repeats was enough.
+
+**Fix.** An arm whose tests have no match is the one that only has more or fewer, or else the one in the same place among the request's merges into that state. `if not x` is known for `if x` with its ways exchanged. The arms of an `if` or a `match` within one identity are compared by their places too (`forms.rs`).
+
+**Test.** `arms_keep_their_constants_while_their_test_changes`, which was expected to fail.
+
+**Cost.** An edit that both changes such a test and moves its arm takes two edits, since nothing tells it from one that moves the constants. And any change of a test still sends some requests to another constant, which needs only consent.

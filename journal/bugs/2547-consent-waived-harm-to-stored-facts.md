@@ -12,4 +12,16 @@
 
 **Cost.** An edit can no longer change an increment and add an unrelated rule into the same counter. That takes two edits.
 
-**Left,** with tests that are expected to fail: constants in arithmetic (`arithmetic_hides_no_constants`), and a rule that comes an edit after the merge has changed (`a_rule_does_not_replace_a_merge_that_an_earlier_edit_has_changed`). To refuse the second would shut every rule out of a counter whose amount has ever changed.
+## Three more
+| Consent let this through | Now |
+| --- | --- |
+| Constants that move within arithmetic, or `id + 1` for `id` | An identity keeps the *form* of its arithmetic (`forms.rs`), unless its bytes are new or it has all of its `once` |
+| A rule that comes an edit after the merge has changed | Against an earlier version, a merge counts as lost if its request no longer has its identity, or if the rule now has its amount and the request does not |
+| A new amount in an increment that two requests make | It is refused if both had the same form of identity and of amount, and the other request stays |
+
+**Test.** `arithmetic_hides_no_constants` and `a_rule_does_not_replace_a_merge_that_an_earlier_edit_has_changed`, which were expected to fail, and `an_increment_that_two_requests_make_keeps_its_amount`.
+Two older tests had used such edits as ones that consent waives. One now changes an amount in place of `id + 1`, and in the other the second request has another form of amount.
+
+**Cost.** `10 * id + 1` cannot become `10 * id + 3`, though the two never meet. To allow that needs congruences in the automaton of bytes, and its way out is a new state.
+
+**Wrong guess.** That refusing the second would shut every rule out of a counter whose amount has ever changed. It need not, if the merge keeps its identity and the rule has another amount.

@@ -34,6 +34,8 @@ pub struct Effect {
     pub once: Option<StepId>,
     /// Only a merge has these.
     pub parts: Option<Parts>,
+    /// The digest of a merge's value.
+    pub value: u64,
     /// The number of its type of identity, if its state has several.
     pub kind: Option<i64>,
     pub way: Way,
@@ -128,7 +130,7 @@ impl Effect {
         let level = (!is_counted && !is_into_set(program, merge)).then(|| Level::of(merge, facts, false));
         let digest = if level.is_some() { node("", [target, facts.place()]) } else { digest };
         let state = Some(text(program.first_name_of_state(merge.state)));
-        Effect { target, state, digest, level, is_counted, kind: kind_of_identity(merge), ..self }
+        Effect { target, state, digest, level, is_counted, value: facts.value, kind: kind_of_identity(merge), ..self }
     }
 
     /// Whether the two store the same bytes, or raise the same place, when both are made.
@@ -206,6 +208,7 @@ pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings)
             is_counted: true,
             once: once.map(|it| it.id),
             parts: None,
+            value: 0,
             kind: None,
             way: way(step, steps, meanings),
             span,
@@ -300,7 +303,7 @@ fn way(effect: &Step, steps: &Steps, meanings: &Meanings) -> Way {
 
 fn forks(steps: &Steps, meanings: &Meanings) -> BTreeMap<u64, u64> {
     let with_arms = steps.iter().rev().filter(|it| !it.0.arms.is_empty());
-    with_arms.map(|it| (meanings.steps[&it.0.id], way_out(it, meanings))).collect()
+    with_arms.map(|it| (meanings.test_of(it.0).0, way_out(it, meanings))).collect()
 }
 
 /// The steps on the way that can turn an event aside. A wait counts only before a `once`, whose stored answer it can withhold.
@@ -317,7 +320,9 @@ fn turns(steps: &Steps, counts_waits: bool, meanings: &Meanings) -> Guards {
 }
 
 fn way_out(&(step, arm): &(&Step, Option<usize>), meanings: &Meanings) -> u64 {
-    node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]])
+    let (test, is_negated) = meanings.test_of(step);
+    let arm = if is_negated { arm.xor(Some(0)) } else { arm };
+    node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [test])
 }
 
 /// The runtime errors that can end an event in these steps, from the `first` on.

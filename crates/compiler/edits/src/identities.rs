@@ -8,6 +8,7 @@ use becalm_syntax::Diagnostic;
 
 use crate::bytes::{Bytes, Scope};
 use crate::effects::{identity_of, target_of};
+use crate::forms::{form, is_renumbered};
 use crate::inheritance::{Owner, can_meet, is_taken_over};
 use crate::inlining::inlined;
 use crate::requests::same_route;
@@ -25,6 +26,9 @@ pub struct Identity<'a> {
     /// The `once` that it follows.
     once: Option<StepId>,
     written: &'a Expr,
+    inlined: Expr,
+    /// The [`form`] of its merge's value.
+    amount: u64,
     kind: Option<i64>,
     /// Whether anything sets it off from the other identities of its type, as the start of `"refund/{id}"` does.
     pub has_constants: bool,
@@ -62,8 +66,9 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
             }
         };
         if others.clone().any(is_taken_for) {
-            let is_renumbered = |it: &Identity| it.step == new.step && it.kind != new.kind && it.has_type_of(new, true);
-            return Some(if olds.iter().any(is_renumbered) { renumbered(new) } else { taken_for_another(new) });
+            let has_another_number =
+                |it: &Identity| it.step == new.step && it.kind != new.kind && it.has_type_of(new, true);
+            return Some(if olds.iter().any(has_another_number) { renumbered(new) } else { taken_for_another(new) });
         }
         if olds.iter().any(is_inherited) {
             return Some(inherited(new.written.span));
@@ -95,7 +100,7 @@ pub const TAKEN: &str = "a new increment could be taken for a stored one";
 pub fn inherited(span: Span) -> Diagnostic {
     Diagnostic::new(TAKEN, span, "this has the constants that another merge had")
         .explain("What that merge has stored stays, so an increment with the same identity and amount would pass for its repeat.")
-        .hint("keep each constant where it was, and give a new merge one that the state has never had; or count in a new state")
+        .hint("keep each constant where it was, and give a new merge one that the state has never had; change the arms' tests in an edit of their own; or count in a new state")
 }
 
 fn renumbered(new: &Identity) -> Diagnostic {
@@ -110,9 +115,10 @@ fn taken_for_another(new: &Identity) -> Diagnostic {
         .hint("keep each type of identity that this state had, add variants last, and give a new `by` one of those types; or count in a new state")
 }
 
+pub const PARTED: &str = "an increment that another request or a rule has stored could be counted twice";
+
 fn parted(new: &Identity) -> Diagnostic {
-    let title = "an increment that another request or a rule has stored could be counted twice";
-    Diagnostic::new(title, new.written.span, "this would be stored in another way")
+    Diagnostic::new(PARTED, new.written.span, "this would be stored in another way")
         .explain("Both can make the same increment. Its bytes follow from its type, and from the place of that type among the state's.")
         .hint("give each `by` of this state a type that it had, as in `by \"refund/{id}\"` for a text, and keep one of each; or count in a new state")
 }
@@ -166,8 +172,9 @@ impl<'a> Identity<'a> {
         let whole = identity_of(program, merge)?;
         let (kind, written) =
             merge.identity.as_ref().and_then(numbered).map_or((None, whole), |(kind, written)| (Some(kind), written));
-        let inlined = [written, whole].map(|it| inlined(program, scope, it));
-        let [plain, stored] = inlined.each_ref().map(|it| Bytes::of(program, scope, it));
+        let amount = form(&inlined(program, scope, &merge.value));
+        let [inlined, whole] = [written, whole].map(|it| inlined(program, scope, it));
+        let [plain, stored] = [&inlined, &whole].map(|it| Bytes::of(program, scope, it));
         let is_constant = |it| {
             let kind = &scope.value(it).kind;
             matches!(
@@ -175,7 +182,7 @@ impl<'a> Identity<'a> {
                 ExprKind::Bool(_) | ExprKind::Int(_) | ExprKind::Text(_) | ExprKind::Variant(..) | ExprKind::Call(..)
             )
         };
-        let has_constants = scope.value(&inlined[0]).subexpressions().any(is_constant);
+        let has_constants = scope.value(&inlined).subexpressions().any(is_constant);
         let request = declared.map(|it| program.first_name_of_request(it));
         Some(Identity {
             program,
@@ -185,6 +192,8 @@ impl<'a> Identity<'a> {
             declared,
             once: None,
             written,
+            inlined,
+            amount,
             kind,
             has_constants,
             plain,
@@ -195,6 +204,28 @@ impl<'a> Identity<'a> {
     /// Whether the two can be stored as the same bytes.
     pub fn can_equal(&self, other: &Identity) -> bool {
         self.target == other.target && self.stored.overlaps(&other.stored)
+    }
+
+    /// Whether this can give one thing the value that the `old` one gave to another, by its constants or its arithmetic.
+    pub fn renumbers(&self, old: &Identity) -> bool {
+        self.can_equal(old) && is_renumbered(&old.inlined, &self.inlined)
+    }
+
+    /// Whether the two can name the same things, whatever numbers their types have.
+    pub fn is_written_like(&self, other: &Identity) -> bool {
+        self.target == other.target && self.has_constants == other.has_constants && self.plain.overlaps(&other.plain)
+    }
+
+    pub fn has_amount_of(&self, other: &Identity) -> bool {
+        self.amount == other.amount
+    }
+
+    /// Whether a merge of another request, or a rule, is written so as to make the very same increments.
+    pub fn is_repeated_by(&self, other: &Identity) -> bool {
+        self.request != other.request
+            && self.is_shared_with(other)
+            && self.has_amount_of(other)
+            && form(&self.inlined) == form(&other.inlined)
     }
 
     /// Whether both are of rules, or of requests with one first name or one route.

@@ -30,6 +30,8 @@ pub struct Knowledge {
     pub only_elements: BTreeMap<u64, u64>,
     /// The key and the value of each map that has just one entry.
     pub only_entries: BTreeMap<u64, (u64, u64)>,
+    /// For the digest of each step `if not x`, that of `if x`.
+    pub negations: BTreeMap<u64, u64>,
     /// The lists, sets, maps and options that the client sent.
     pub lists: BTreeMap<u64, GivenList>,
 }
@@ -64,6 +66,13 @@ impl Knowledge {
         let hull = ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         self.ranges.extend(hull.map(|hull| (value, hull)));
         value
+    }
+
+    /// Gives the digest of `not value`.
+    pub fn negation(&mut self, value: u64) -> u64 {
+        let digest = node("not", [value]);
+        self.negations.insert(node("if", [digest]), node("if", [value]));
+        digest
     }
 
     /// The operand that an arithmetic operator gives back, because the other is always its 0 or its 1.

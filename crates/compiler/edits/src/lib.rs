@@ -17,6 +17,7 @@ mod counted;
 mod derived;
 mod effects;
 mod expiry;
+mod forms;
 mod identities;
 mod inheritance;
 mod inlining;

@@ -105,6 +105,12 @@ impl<'a> Meanings<'a> {
         [false, true].into_iter().find(|&value| self.steps[&step.id] == node("if", [truth(value)]))
     }
 
+    /// The digest of a step, or else that of the `if` which it negates, and whether it does.
+    pub fn test_of(&self, step: &Step) -> (u64, bool) {
+        let own = self.steps[&step.id];
+        self.known.negations.get(&own).map_or((own, false), |&test| (test, true))
+    }
+
     /// Digests each step of a request, whose parameters are known by their first names.
     pub fn request(&mut self, request: &Request) {
         self.request_with(request, |this, id| node("parameter", [text(this.program.first_name_of_param(id))]));
@@ -236,7 +242,7 @@ impl<'a> Meanings<'a> {
             ExprKind::Variant(index, payload) => self.variant(ty, *index, payload.as_deref()),
             ExprKind::Not(inner) => {
                 let inner = self.expr(inner);
-                self.decided(inner).map_or(node("not", [inner]), |value| truth(!value))
+                self.decided(inner).map_or_else(|| self.known.negation(inner), |value| truth(!value))
             }
             ExprKind::Negate(inner) => {
                 let inner = self.expr(inner);

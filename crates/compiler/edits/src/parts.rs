@@ -55,6 +55,10 @@ impl Parts {
         both.is_some_and(|(own, others)| own.iter().zip(others).all(|(own, others)| !own.1.is_disjoint(&others.1)))
     }
 
+    pub fn has_identity_of(&self, other: &Parts) -> bool {
+        self.in_identity == other.in_identity
+    }
+
     /// Whether a part of the `old` identity has moved to the place of another, which has moved too.
     pub fn is_reordered(&self, old: &Parts) -> bool {
         let (left, taken) = (&old.in_identity - &self.in_identity, &self.in_identity - &old.in_identity);

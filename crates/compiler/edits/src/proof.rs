@@ -56,6 +56,12 @@ impl<'a> Versions<'a> {
         self.placed_identity(side, effect).map(|it| it.1)
     }
 
+    /// Whether the old version's identity is repeated by another request's merge, or a rule's, which the new version keeps.
+    pub fn is_repeated(&self, own: &Identity) -> bool {
+        let [olds, news] = &self.identities;
+        olds.iter().any(|other| own.is_repeated_by(other) && news.iter().any(|it| it.step == other.step))
+    }
+
     /// Whether this is an increment, or an element that is counted.
     fn adds_to_a_count(&self, effect: &Effect) -> bool {
         let is_counted = effect.is_counted || effect.state.is_some_and(|it| self.counted_states.contains(&it));

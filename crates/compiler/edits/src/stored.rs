@@ -6,9 +6,10 @@ use becalm_ir::{Program, Rule, StepId};
 use becalm_syntax::Diagnostic;
 
 use crate::effects::{Effect, Effects, effects};
-use crate::identities::{TAKEN, inherited, misplaced};
+use crate::identities::{PARTED, TAKEN, inherited, misplaced};
 use crate::inheritance::{Owner, can_meet, is_taken_over};
 use crate::meaning::Meanings;
+use crate::parts::Parts;
 use crate::proof::Versions;
 use crate::requests::{Declared, Pair, compared};
 
@@ -27,39 +28,77 @@ pub fn harms(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnost
     errors
 }
 
-/// An error for each old step whose identity now has its parts in another order, as `[y, x]` has those of `[x, y]`, or has gone
-/// to another arm of its request.
+/// An error for each old step whose identity now has its parts in another order, as `[y, x]` has those of `[x, y]`, numbers things
+/// in another way, or has gone to another arm of its request. And one for each whose amount changes, though another merge repeats it.
 fn reordered(old: &Program, new: &Program) -> Vec<(StepId, Diagnostic)> {
     let (versions, mut errors) = (Versions::new(old, new), Vec::new());
     for (_, before, after) in compared(old, new, effects) {
-        let arm_of = |own: &Effect| {
-            let [before, after] = [(0, &before), (1, &after)].map(|(side, all)| {
-                let merges = all.merges.iter().filter(|it| it.target == own.target && it.has_way_of(own));
-                merges.filter_map(|it| versions.identity(side, it)).collect()
-            });
+        let owner = |arm: &[Vec<&Effect>; 2]| {
+            let [before, after] =
+                [0, 1].map(|side| arm[side].iter().filter_map(|it| versions.identity(side, it)).collect());
             Owner { before, after }
         };
         for (was, now) in before.merges.iter().flat_map(|was| after.merges.iter().map(move |now| (was, now))) {
             let both = was.parts.as_ref().zip(now.parts.as_ref()).filter(|_| was.is_counted && now.is_counted);
-            let Some((old_parts, parts)) = both else { continue };
+            let Some((old_parts, parts)) = both.filter(|_| was.target == now.target) else { continue };
             let [one, other] = [(0, was), (1, now)].map(|(side, it)| versions.identity(side, it).expect("it has one"));
-            if after.lacks(was) && before.lacks(now) && parts.is_reordered(old_parts) && one.can_equal(other) {
+            let is_changed = after.lacks(was) && before.lacks(now);
+            if is_changed && parts.is_reordered(old_parts) && one.can_equal(other) {
                 let error = Diagnostic::new(TAKEN, now.span, "the parts of this identity have changed places")
                     .explain("Identities are stored without names, so `[2, 1]` would now pass for what was `[1, 2]`.");
                 errors.push((was.step, error.hint("put them back in their order; or count in a new state")));
             }
+            let giver = [arm_of(was, &before), heirs_of(was, &before, &after)];
+            let taker = || [heirs_of(now, &after, &before), arm_of(now, &after)];
+            let is_heir = giver[1].iter().any(|it| it.step == now.step);
             let are_apart = !was.way.follows_from(&now.way) && !now.way.follows_from(&was.way);
             let is_of_one_workflow = was.once == now.once && old_parts.has_its_once_where(parts);
             if are_apart
                 && !is_of_one_workflow
                 && can_meet(one, other)
-                && is_taken_over((&arm_of(was), one), (&arm_of(now), other))
+                && is_taken_over((&owner(&giver), one), (&owner(&taker()), other))
             {
                 errors.push((was.step, inherited(now.span)));
+            }
+            let lacks =
+                |arm: &[&Effect], own: &Parts| !arm.iter().flat_map(|it| &it.parts).any(|it| it.has_identity_of(own));
+            let has_another_identity = lacks(&giver[1], old_parts) && lacks(&giver[0], parts);
+            if is_heir && has_another_identity && !is_of_one_workflow && other.renumbers(one) {
+                let error = Diagnostic::new(TAKEN, now.span, "this identity has other constants or other arithmetic")
+                    .explain(
+                        "What is stored stays, so with `id + 1` in place of `id`, 7 would pass for the repeat of 8.",
+                    );
+                errors.push((was.step, error.hint("keep each constant where it was; or count in a new state")));
+            }
+            let has_another_amount = is_changed && was.value != now.value && !other.has_amount_of(one);
+            if is_heir && has_another_amount && one.can_equal(other) && versions.is_repeated(one) {
+                let error = Diagnostic::new(PARTED, now.span, "this has another amount").explain(
+                    "Both could make the same increment. A counter knows one by its key, identity and amount.",
+                );
+                errors.push((was.step, error.hint("count in a new state, and retire the old one")));
             }
         }
     }
     errors
+}
+
+/// The merges of one version that are into the same target as this one, and are made for the very same requests.
+fn arm_of<'e>(own: &Effect, version: &'e Effects) -> Vec<&'e Effect> {
+    version.merges.iter().filter(|it| it.target == own.target && it.has_way_of(own)).collect()
+}
+
+/// The merges of the `other` version that stand where this one does in its `own`. If the tests on the way differ, those are the
+/// ones that only have more tests or fewer, or else the one that has the same place among the request's merges into that state.
+fn heirs_of<'e>(merge: &Effect, own: &Effects, other: &'e Effects) -> Vec<&'e Effect> {
+    let unmatched = || other.merges.iter().filter(|it| it.target == merge.target && arm_of(it, own).is_empty());
+    let mut heirs = arm_of(merge, other);
+    if heirs.is_empty() {
+        heirs.extend(unmatched().filter(|it| it.way.follows_from(&merge.way) || merge.way.follows_from(&it.way)));
+    }
+    if heirs.is_empty() {
+        heirs.extend(unmatched().filter(|it| it.step == merge.step));
+    }
+    heirs
 }
 
 /// Each rule, with its digest.
@@ -100,7 +139,7 @@ fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
     if added.is_empty() {
         return Vec::new();
     }
-    let (requests, moved) = (with_new_rules(old, new), moved_merges(old, new));
+    let (requests, moved, versions) = (with_new_rules(old, new), moved_merges(old, new), Versions::new(old, new));
     let mut errors = Vec::new();
     for (index, (stored, _)) in requests.iter().enumerate() {
         let added_rule = |it: &Effect| added.iter().find(|rule| it.rules.contains(&rule.id));
@@ -112,8 +151,11 @@ fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
             let replaces_a_merge = |(other, (before, after)): (usize, &(Effects, Effects))| {
                 let is_own = other == index;
                 let (lost, has_fewer) = lost_merges(before, after, derived.target);
-                // Against the served version, a merge that has only changed counts too.
-                let has_changed = |it: &Effect| between.is_empty() && (is_own || it.is_counted && after.lacks(it));
+                // Against the served version, any merge that has changed counts too.
+                let has_changed = |it: &Effect| match between {
+                    [] => is_own || it.is_counted && after.lacks(it),
+                    _ => it.is_counted && has_stopped_counting(&versions, it, after, derived),
+                };
                 (is_own || derived.level.is_none())
                     && lost.iter().any(|it| (is_own || !moved.contains(&it.step)) && (has_fewer || has_changed(it)))
             };
@@ -126,6 +168,14 @@ fn derived_again(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
     }
     errors.dedup();
     errors
+}
+
+/// Whether the new version of a request no longer counts under the identity of its `old` merge, or leaves that one's amount to a rule.
+fn has_stopped_counting(versions: &Versions, old: &Effect, after: &Effects, derived: &Effect) -> bool {
+    let own = versions.identity(0, old).expect("an increment has an identity");
+    let is_heir =
+        |it: &&Effect| it.rules.is_empty() && versions.identity(1, it).is_some_and(|it| it.is_written_like(own));
+    !after.merges.iter().filter(is_heir).any(|heir| heir.value == old.value || derived.value != old.value)
 }
 
 /// The merges into a target that the new version of a request lacks, and whose facts no rule derives. Also whether it has fewer.

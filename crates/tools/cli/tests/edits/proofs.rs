@@ -152,7 +152,7 @@ fn a_merge_after_a_once_changes_freely_only_if_no_other_workflow_can_make_it() {
     }
     let other = |by: &str| {
         format!(
-            "request tell(fund: Text, id: Text) = POST \"/tell\"\ntell |> {ONCE} |> merge 1 into raised[fund] by {by} |> reply {{}}"
+            "request tell(fund: Text, id: Text, n: Int(1..2)) = POST \"/tell\"\ntell |> {ONCE} |> merge n into raised[fund] by {by} |> reply {{}}"
         )
     };
     let steps = format!("{ONCE} |> merge «1¦2» into raised[fund] by \"gift/{{id}}\"");

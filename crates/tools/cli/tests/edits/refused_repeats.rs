@@ -405,10 +405,10 @@ fn a_first_field_needs_consent_since_any_body_was_accepted() {
 
 #[test]
 fn consent_for_one_request_leaves_the_others_judged() {
-    let program = |by: &str| {
+    let program = |amount: u8| {
         let request = |name: &str| {
             format!(
-                r#"request {name}(id: Int) = POST "/{name}"  {name} |> merge 1 into raised["{name}"] by {by} |> reply {{}} "#
+                r#"request {name}(id: Int) = POST "/{name}"  {name} |> merge {amount} into raised["{name}"] by "{name}/{{id}}" |> reply {{}} "#
             )
         };
         format!(
@@ -419,7 +419,7 @@ fn consent_for_one_request_leaves_the_others_judged() {
     };
     let said = |names: &[&str]| {
         let names = Vec::from_iter(names.iter().map(|it| it.to_string()));
-        refusals(&program("id"), &program("id + 1"), Terms { accepts_repeats_of: &names, ..Terms::default() })
+        refusals(&program(1), &program(2), Terms { accepts_repeats_of: &names, ..Terms::default() })
     };
     assert!(said(&["give"]).contains("`--accept-repeats=tip`") && !said(&["give"]).contains("=give"));
     assert_eq!(said(&["gift"]), said(&[]));

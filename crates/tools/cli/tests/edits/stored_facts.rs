@@ -231,32 +231,85 @@ fn a_rule_is_judged_against_a_merge_that_an_earlier_edit_has_removed() {
     assert!(!is_refused_after([&first, &other, &other]), "the version that is served has that rule");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the rule is accepted")]
 fn a_rule_does_not_replace_a_merge_that_an_earlier_edit_has_changed() {
     let text = |merge: &str| request("note", GIFT, KEPT) + &request("pay", GIFT, &format!("{ONCE} |> {merge}"));
     let (first, second) = (text(COUNTED), text("merge 1 into raised[fund] by \"fee/{id}\""));
     let third = second.clone() + &rule("\"gift/{gift.id}\"");
     assert!(is_refused_after([&first, &second, &third]), "the rule is accepted");
+    let with_rule = |first: &str, second: &str| {
+        is_refused_after([&text(first), &text(second), &(text(second) + &rule("\"gift/{gift.id}\""))])
+    };
+    let of_amount = |amount| COUNTED.replace("cents", amount);
+    assert!(with_rule(COUNTED, &of_amount("1")), "the rule has the amount that the merge had");
+    assert!(!with_rule(&of_amount("1"), &of_amount("2")) && !with_rule(COUNTED, COUNTED));
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "consent lets it through")]
 fn arithmetic_hides_no_constants() {
     let text =
         counting("web", "id: Int(0..99)", "10 * id + «1¦0»") + &counting("app", "id: Int(0..99)", "10 * id + «2¦1»");
     assert!(said(&text).contains(TAKEN), "consent lets it through");
+    for (by, is_refused) in [
+        ("id«¦ + 1»", true),
+        ("id / «10¦100»", true),
+        ("«day¦month»(id)", true),
+        ("\"sale/{id«¦ * 2»}\"", true),
+        ("{ id, channel: if web then «1 else 2¦0 else 1» }", true),
+        ("{ id, channel: if «¦not »web then 1 else 2 }", true),
+        ("if web then «\"a/{id}\" else \"b/{id}\"¦\"b/{id}\" else \"a/{id}\"»", true),
+        ("if web then id«¦ + 1» else -id", true),
+        ("«2 * id¦id * 2»", false),
+        ("2 * «id¦n»", false),
+        ("id«¦ + (more ?? 0)»", false),
+        ("\"«a/{id}¦b/{id + 1}»\"", false),
+        ("{ id, channel: if web then 1 else «2¦3» }", false),
+        ("{ id, channel: if web«¦ and n > 0» then 1 else 2 }", false),
+        ("{ id, channel: if «web then 1 else 2¦not web then 2 else 1» }", false),
+        ("{ id, channel: «¦if n > 0 then 3 else »if web then 1 else 2 }", false),
+    ] {
+        let params = "id: Int(0..99), n: Int(0..99), web: Bool«¦, more: Option<Int(0..9)>»";
+        let said = said(&request("sell", params, &format!("merge 1 into raised[fund] by {by}")));
+        assert!(if is_refused { said.contains(TAKEN) } else { said.is_empty() }, "{by}: {said}");
+    }
+    assert_eq!(
+        said(&counting("sell", "id: Int, n: Int(0..9)", "{ id, n: n«¦ + 1» }")),
+        "",
+        "each `id` has one workflow"
+    );
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "consent lets it through")]
 fn arms_keep_their_constants_while_their_test_changes() {
     let [web, app] = ["«1¦0»", "«2¦1»"].map(on_channel);
     let steps = format!("if web«¦ and id > 0» => {web} |> reply {{}}\n |> {app}");
     assert!(said(&request("sell", "id: Int, web: Bool", &steps)).contains(TAKEN), "consent lets it through");
+    let kiosk = format!("«¦if id < 0 => {} |> reply {{}}\n |> »if web", on_channel("5"));
+    for (test, channels, is_refused) in [
+        ("if id > «5¦9»", ["«1¦2»", "«2¦1»"], true),
+        ("if «¦not »web", ["1", "2"], true),
+        (&kiosk, ["«1¦0»", "«2¦1»"], true),
+        ("if id > «5¦9»", ["1", "«2¦3»"], false),
+        ("if «¦not »web", ["«1¦2»", "«2¦1»"], false),
+        (&kiosk, ["1", "2"], false),
+    ] {
+        let [web, app] = channels.map(on_channel);
+        let said = said(&request("sell", "id: Int, web: Bool", &format!("{test} => {web} |> reply {{}}\n |> {app}")));
+        assert!(if is_refused { said.contains(TAKEN) } else { said.is_empty() }, "{test} {channels:?}: {said}");
+    }
+}
+
+#[test]
+fn an_increment_that_two_requests_make_keeps_its_amount() {
+    let said = |[own, other]: [&str; 2], by: &str| {
+        let told = request("told", GIFT, &format!("merge {other} into raised[fund] by {by}"));
+        said(&(request("pay", GIFT, &format!("merge {own} into raised[fund] by \"gift/{{id}}\"")) + &told))
+    };
+    for amounts in [["«¦2 * »cents"; 2], ["«1¦2»", "1"]] {
+        assert!(said(amounts, "\"gift/{id}\"").contains("another request or a rule has stored"), "{amounts:?}");
+        assert_eq!(said(amounts, "\"told/{id}\""), "");
+    }
+    assert_eq!(said(["«1¦2»", "cents"], "\"gift/{id}\""), "");
 }
 
 #[test]
