@@ -25,6 +25,17 @@ One byte in each request to a leader, and eight more with a time. No round trip.
 | Have each packet say what its sender expects the receiver's clock to be | Every packet grows, and requests that are in flight are sent again without the gateway's check. |
 | Have the leader demand that most clocks agree | A shard with one wrong clock and one dead replica would admit no such workflow. |
 
+## A leader that was frozen too
+If the frozen machine also had the workflow's leader, and another replica was away, the leader's own readings were as old as the gateway's, and most clocks did not dispute the time.
+
+No node can tell that it was frozen without hearing from another, so the first option above was needed after all, though only for a `once` with a time. The leader asks its peers in a ReadIndex round that begins after the request has come (`leader/times.rs`).
+If two clocks then differ and the third is away, the time is refused only for the first minute of that difference. After that, every reading by which the gateway had confirmed it is from after the freeze.
+
+**Test.** `a_gateway_that_was_frozen_with_a_leader_…`, which was expected to fail, and `a_clock_that_leaps_keeps_no_time_from_a_workflow_…`.
+
+**Cost.** Two more hops and no sync for a `once` with a parameter `from now`, by the simulator's count. One round serves a batch. If a clock leaps while another replica is away, such requests get 504 at that shard for a minute.
+
+**Not chosen.** Judging the time once the admission is committed would need no round, since the acknowledgement has a fresh reading. But that entry may hold the answer or a first effect, which cannot be taken back.
+
 ## Still open
-- If the frozen machine also has a replica of the workflow's shard, and another replica is away, most clocks do not dispute the time. `a_gateway_that_was_frozen_with_a_leader_…` is expected to fail.
 - A token that expired during the freeze is taken until most replicas of a shard have been heard again. The promise about tokens assumes a right clock.

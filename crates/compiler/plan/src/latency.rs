@@ -23,6 +23,9 @@ pub struct Latency {
 /// A leader sends an entry to its followers, which sync it while the leader does, and acknowledge it.
 pub(crate) const COMMIT: Latency = Latency { hops: 2, syncs: 1 };
 
+/// A leader asks its followers for their clocks before it admits a workflow with a parameter `from now`.
+const CLOCKS: Latency = Latency { hops: 2, syncs: 0 };
+
 /// A joint read goes to a follower, from there to the leader, and back.
 const JOINT_READ: Latency = Latency { hops: 3, syncs: 0 };
 
@@ -65,8 +68,11 @@ impl<'a> Plan<'a> {
                 self.follow(&arm.body, time, &[turns, &[(operation.step, &arm.source.outcome)]].concat(), paths);
             }
             if let Action::Once { role, workflow, .. } = operation.action {
-                let time = Timeline { answer_needs_commit: true, ..time.clone() };
-                self.follow(&self.roles[role].workflows[workflow].body, time, turns, paths);
+                let workflow = &self.roles[role].workflows[workflow];
+                let has_a_time = workflow.request.flow.all_steps().iter().any(|it| it.op.reads_the_clock());
+                let now = if has_a_time { time.now + CLOCKS } else { time.now };
+                let time = Timeline { now, answer_needs_commit: true, ..time.clone() };
+                self.follow(&workflow.body, time, turns, paths);
             }
         }
         paths.extend(block.answer.map(|answer| Path { turns: turns.to_vec(), answer, latency: time.answer() }));

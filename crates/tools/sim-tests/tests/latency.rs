@@ -93,3 +93,8 @@ fn the_other_programs() {
     let others = programs::ALL.into_iter().filter(|(name, _)| !["quillmart", "auction", "erasing"].contains(name));
     std::thread::scope(|scope| others.for_each(|(_, make)| _ = scope.spawn(move || check(make(), &[]))));
 }
+
+#[test]
+fn stamps() {
+    check(programs::stamps(), &[]);
+}

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use super::times::TimedRequest;
 use crate::clocks::{ClockReadings, ClockState, Reading};
 use crate::env::Env;
 
@@ -52,6 +53,8 @@ pub enum Wanted {
     Page(u64),
     /// The answers and the workflows at a role's key, from this hash on.
     Requests(crate::RoleId, Bytes, u64),
+    /// Only the clocks' readings, for a `once` that has a time.
+    Clocks(Box<TimedRequest>),
 }
 
 impl ReadIndex {
@@ -134,6 +137,7 @@ impl PendingRead {
                 Wanted::Key(key) | Wanted::Requests(_, key, _) => key.len(),
                 Wanted::KeyAfter(key, _, facts) => key.len() + facts.view().bytes().len(),
                 Wanted::Page(_) => 0,
+                Wanted::Clocks(request) => request.size(),
             }
     }
 }

@@ -151,9 +151,7 @@ fn a_gateway_that_was_frozen_with_its_clock_gives_no_time_to_a_workflow() {
     assert_eq!(answers, ["504", "503", "Values([None])"]);
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a workflow has an old time")]
 fn a_gateway_that_was_frozen_with_a_leader_gives_no_time_beside_a_dead_replica() {
     let mut cluster = Cluster::new();
     assert_ne!(cluster.ask("say a from_now"), "503");
@@ -163,6 +161,27 @@ fn a_gateway_that_was_frozen_with_a_leader_gives_no_time_beside_a_dead_replica()
     cluster.fast.remove(&leader);
     let answer = cluster.ask("say b from_now");
     assert!(["503", "504"].contains(&&*answer), "a workflow has an old time");
+    for _ in 0..10 {
+        cluster.wait(10 * SECOND);
+        assert!(["503", "504"].contains(&&*cluster.ask("say b from_now")), "a workflow has an old time");
+    }
+}
+
+#[test]
+fn a_clock_that_leaps_keeps_no_time_from_a_workflow_unless_a_replica_is_away_and_then_only_for_a_minute() {
+    for is_away in [false, true] {
+        for turn in 0..2 {
+            let mut cluster = Cluster::new();
+            let leader = cluster.leader(FLOWS);
+            let others = Vec::from_iter(FLOWS.into_iter().filter(|&it| it != leader));
+            cluster.cut_off.extend(is_away.then_some(others[1 - turn]));
+            cluster.fast.insert(others[turn], 3600 * SECOND);
+            cluster.wait(SECOND);
+            assert_eq!(cluster.ask("tip a from_now"), if is_away { "504" } else { "Done" });
+            cluster.wait(60 * SECOND);
+            assert_eq!(cluster.ask("tip b from_now"), "Done");
+        }
+    }
 }
 
 #[test]
