@@ -30,6 +30,15 @@ impl Work {
         self
     }
 
+    /// Has the replicas refuse this merge once their shard is resumed. It then gives `HoldLost`.
+    pub fn only_while_held(mut self) -> Work {
+        for sub_request in &mut self.sub_requests {
+            let Exchange::Quorum(quorum) = &mut sub_request.exchange else { unreachable!("a merge asks quorums") };
+            quorum.only_while_held = true;
+        }
+        self
+    }
+
     /// If this is a `once` at a held shard, the work that only asks for its answer. No copy of that can start a workflow,
     /// however late it comes, so the request can still be refused afterwards.
     pub fn as_inquiry(&self, env: &Env, caller: &Caller) -> Option<Work> {

@@ -82,6 +82,8 @@ pub struct Quorum {
     /// The merge or check that waits while its key is read, which happens at most once for each.
     interrupted: Option<Box<rereading::Interrupted>>,
     has_reread: bool,
+    /// Whether this is a merge that only a held shard may take.
+    pub(super) only_while_held: bool,
     order: crate::ValueOrder,
     tally: checking::Tally,
     start: overtaking::Start,
@@ -162,6 +164,7 @@ impl Quorum {
             decider: None,
             interrupted: None,
             has_reread: false,
+            only_while_held: false,
             limit: if let crate::TableKind::Lattice { limit: Some(limit) } = env.known_table(table).kind {
                 limit
             } else {
@@ -259,6 +262,7 @@ impl Quorum {
         };
         self.choose_recipients(env, peers);
         let is_direct = match self.stage {
+            _ if self.only_while_held => true,
             Stage::Check { .. } => self.merger != Some(Merger::Ordinary),
             Stage::Probe { .. } | Stage::Reserve { .. } | Stage::Erase | Stage::SealWithoutNote => true,
             _ => self.is_claim(),
@@ -335,6 +339,7 @@ impl Quorum {
             &Stage::Merge { forced } if let Some(founding) = self.founding => {
                 ToReplica::Claim { facts, founding, suppliers: forced.then(|| self.suppliers()) }
             }
+            Stage::Merge { forced: false } if self.only_while_held => ToReplica::MergeIfHeld { facts },
             Stage::Merge { forced: false } => ToReplica::Merge { facts, limit: self.limit, suppliers: None },
             Stage::Merge { forced: true } | Stage::ReadRepair => {
                 ToReplica::Merge { facts, limit: self.limit, suppliers: Some(self.suppliers()) }

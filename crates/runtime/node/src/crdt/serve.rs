@@ -46,6 +46,10 @@ impl Replica {
                 return env.outbox.send_durably(to, &Message::FromReplica(correlation_id, FromReplica::Outdated));
             }
             ToReplica::Claim { facts, suppliers, .. } => (ToReplica::Merge { facts, limit: 0, suppliers }, true),
+            ToReplica::MergeIfHeld { .. } if env.held.is_none() => {
+                return env.outbox.send_durably(to, &Message::FromReplica(correlation_id, FromReplica::Outdated));
+            }
+            ToReplica::MergeIfHeld { facts } => (ToReplica::Merge { facts, limit: 0, suppliers: None }, false),
             _ => (request, false),
         };
         if !matches!(
@@ -191,7 +195,10 @@ impl Replica {
             _ if merged == MergeResult::PlacesAreReserved => FromReplica::Frozen(phase),
             ToReplica::Check { .. } => FromReplica::Counted(phase, count),
             ToReplica::Merge { .. } => FromReplica::Stored(phase),
-            ToReplica::Reserve { .. } | ToReplica::HasReserved { .. } | ToReplica::Claim { .. } => {
+            ToReplica::Reserve { .. }
+            | ToReplica::HasReserved { .. }
+            | ToReplica::Claim { .. }
+            | ToReplica::MergeIfHeld { .. } => {
                 unreachable!("these do not get here")
             }
         };

@@ -86,8 +86,11 @@ impl StorageNode {
 }
 
 fn needs_room(message: &Message) -> bool {
-    use ToReplica::{Claim, HasReserved, Merge, Reserve};
-    matches!(message, Message::ToReplica(.., Merge { .. } | Reserve { .. } | Claim { .. } | HasReserved { .. }))
+    use ToReplica::{Claim, HasReserved, Merge, MergeIfHeld, Reserve};
+    matches!(
+        message,
+        Message::ToReplica(.., Merge { .. } | MergeIfHeld { .. } | Reserve { .. } | Claim { .. } | HasReserved { .. })
+    )
 }
 
 fn request_for_leader<'a>(message: &Message<'a>) -> Option<ToLeader<'a>> {

@@ -11,8 +11,14 @@ use crate::wire::{CorrelationId, FromReplica, LeaderRequest, Message, Origin, To
 use crate::{NodeId, Op};
 
 pub fn adds_facts(request: &ToReplica) -> bool {
-    use ToReplica::{Claim, Merge, Reserve};
-    matches!(request, Merge { suppliers: None, .. } | Claim { suppliers: None, .. } | Reserve { forced: None, .. })
+    use ToReplica::{Claim, Merge, MergeIfHeld, Reserve};
+    matches!(
+        request,
+        Merge { suppliers: None, .. }
+            | MergeIfHeld { .. }
+            | Claim { suppliers: None, .. }
+            | Reserve { forced: None, .. }
+    )
 }
 
 /// A `once` is left to its gateway, since it may be a retry that only wants its answer. What an operator has cancelled must

@@ -131,6 +131,11 @@ pub enum ToReplica<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
+    /// An operator's merge into a state with no limit. A replica whose shard is not held says `Outdated`, and changes nothing.
+    MergeIfHeld {
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+    },
 }
 
 /// How many facts a replica has in a key, and how many paths a merge would add to those.
@@ -154,7 +159,7 @@ impl ToReplica<'_> {
         use ToReplica::*;
         match self {
             Merge { .. } | Check { .. } | Read | Peek | Fence { .. } => true,
-            Reserve { .. } | Claim { .. } | HasReserved { .. } => true,
+            Reserve { .. } | Claim { .. } | HasReserved { .. } | MergeIfHeld { .. } => true,
             Watch { .. } | Subscribe { .. } => false,
             WriteBack { .. } | SealDecision { .. } | SealByDigest { .. } | WriteSealBack { .. } => false,
         }

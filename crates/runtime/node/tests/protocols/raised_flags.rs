@@ -23,5 +23,8 @@ fn a_flag_is_raised_only_while_its_own_shard_is_held() {
         assert_eq!(cluster.reconcile(through, &held, raising("j")), Finding::Done);
     }
     resume(&mut cluster);
-    assert_eq!(cluster.reconcile(SETS[0], &held, raising("k")), NOT_HELD, "it has been resumed meanwhile");
+    for through in [SETS[0], FLOWS[0]] {
+        assert_eq!(cluster.reconcile(through, &held, raising("k")), NOT_HELD, "it has been resumed meanwhile");
+    }
+    assert_eq!(cluster.ask("read k"), cluster.ask("read unused"));
 }

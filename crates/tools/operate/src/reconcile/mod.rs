@@ -104,21 +104,13 @@ impl Admin<'_> {
                 other => serde_json::to_vec(other)?,
             };
             ensure!(without_value.len() < room, "the next line has a key or an identity that is too long to send");
-            // No leader decides on a flag, and the node that raises it may be of another shard.
-            let raises_flags = matches!(&items[0], Correction::Set { value, .. } if value.is_empty());
-            let held = held.iter().filter(|shard| !raises_flags || !self.has_been_resumed(shard)).map(name).collect();
+            let held = held.iter().map(name).collect();
             let batch = Corrections { id: RandomState::new().hash_one(done), held, items };
             let findings = self.findings(through, &batch, patience).context("it is safe to run this again")?;
             (done..).zip(findings).try_for_each(|(index, finding)| report(index, finding))?;
             done += batch.items.len();
         }
         Ok(())
-    }
-
-    /// Whether the first replica to answer that has joined this founding says that the hold is over.
-    fn has_been_resumed(&self, shard: &HeldShard) -> bool {
-        let mut statuses = shard.replicas.iter().filter_map(|&id| self.ask(&self.cluster.nodes[id as usize]).ok());
-        statuses.find(|it| it.founding == Some(shard.founding)).is_some_and(|it| it.held.is_none())
     }
 
     fn findings(&self, through: &Node, batch: &Corrections, patience: Duration) -> Result<Vec<Finding>> {

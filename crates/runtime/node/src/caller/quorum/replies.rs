@@ -59,7 +59,9 @@ impl Quorum {
                 self.post(env, correlation_id, voter & !self.votes, self.request());
                 return SubRequestStatus::Waiting;
             }
-            (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
+            (FromReplica::Outdated, _) if self.decider.is_some() || self.only_while_held => {
+                return SubRequestStatus::Done(Outcome::HoldLost);
+            }
             (FromReplica::Outdated, _) if self.is_claim() => {
                 return self.end_reservation(Reserved::Void);
             }

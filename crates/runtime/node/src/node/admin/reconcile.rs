@@ -31,6 +31,7 @@ impl Batches {
             match (outcome, &mut batch.findings) {
                 (Outcome::Done, _) => {}
                 (Outcome::Expired | Outcome::MaybeMerged, Some(findings)) => findings[index] = Finding::Gone,
+                (Outcome::HoldLost, Some(findings)) => findings[index] = Finding::NotHeld { units: 0 },
                 _ => batch.findings = None,
             }
             return;
@@ -65,7 +66,7 @@ fn raising_a_flag(env: &Env, correction: &Correction) -> Option<Work> {
     let Correction::Set { table, key, value } = correction else { return None };
     let is_a_flag = value.is_empty() && matches!(env.table(*table)?.kind, TableKind::Lattice { .. });
     let merge = || Op::Merge { table: *table, writes: vec![(key.clone(), Facts::one(&[], &[]))] };
-    is_a_flag.then(|| Work::of(env, 0, merge(), None))
+    is_a_flag.then(|| Work::of(env, 0, merge(), None).only_while_held())
 }
 
 /// Whether the shard of a flag's key is among those that the operator has found `held`. Only its own replicas can check that.
