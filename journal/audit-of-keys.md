@@ -13,6 +13,7 @@ A key's replicas can lack its erasure or its seal while the group that decided i
 6. A state is erasable from when any node serves a version that says so, which nodes learn from the guards before any packet. An erasure logs all such states. A group answers an audit only after a commit. So each erasure either names a state, or is in its audit.
 7. Ordered values are in the deciding group itself, which looks for the marker at each use.
 8. An erasure of format 23 or earlier is [left out](bugs/1380-erased-key-comes-back.md). After a recovery, the tombstones of [expired keys](bugs/1600-recovery-reopens-an-expired-key.md), open or sealed, are copied too.
+9. A key that its group has locked is not served while it is open at the replica, since [its fence may be forgotten](bugs/2778-add-after-a-recovery-misses-its-order.md).
 
 ## A seal with no note
 It lies between frozen and sealed. It had no fence, so its copies may differ, and are joined by union: no acknowledged fact is lost. A true seal replaces it, also within one read.

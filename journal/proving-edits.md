@@ -51,6 +51,9 @@ The third demands, as the fuzzer of 0.6.0 did, that no version refuses a request
 With them and the fixes of 2543 to 2547, 5,400 seeds had 48,152 edits judged, 13,567 accepted with no option and 4,836 with consent. One was harmful, and has been [mended](bugs/2545-shared-increment-after-a-once.md).
 The oracle compares two workflows only within one counter, and not across an edit that had consent.
 
+After the second fixes of 2544, 2545 and 2547, 9,000 fresh seeds, 3,000 from each of 2,000,000, 2,100,000 and 2,200,000, had 79,874 edits judged, 22,316 accepted with no option and 7,956 with consent. None counted twice or lost a fact.
+The oracle objected to one, at seed 2202651: the old version merged a `false` into a flag and then always gave 409, and the new one merged `true` and replied. That is a test after all effects, which is allowed, but the oracle sees no effect in a `false`.
+
 ## Wrong guesses
 - That different types seldom share bytes. `("\x07", -256)` as a text and a number is also `(-256, "\x07")`, and `none` is `""`. We thought of allowing what takes a control character, but ids come from clients, and the refusal has a way out.
 - That a rule over a flag could stand in for any merge into its place (2542).

@@ -20,7 +20,7 @@
 | A new amount in an increment that two requests make | It is refused if both had the same form of identity and of amount, and the other request stays |
 
 **Test.** `arithmetic_hides_no_constants` and `a_rule_does_not_replace_a_merge_that_an_earlier_edit_has_changed`, which were expected to fail, and `an_increment_that_two_requests_make_keeps_its_amount`.
-Two older tests had used such edits as ones that consent waives. One now changes an amount in place of `id + 1`, and in the other the second request has another form of amount.
+Older tests had used such edits as ones that consent waives. Eight now change an amount in place of `id + 1`, and in one the second request has another form of amount.
 
 **Cost.** `10 * id + 1` cannot become `10 * id + 3`, though the two never meet. To allow that needs congruences in the automaton of bytes, and its way out is a new state.
 

@@ -99,7 +99,7 @@ impl Folder {
 
 #[test]
 fn a_request_that_is_put_back_changed_needs_consent_once_however_long_it_was_away() {
-    let (folder, changed) = (Folder::new(), FUND.to_owned() + &PLEDGE.replace("by id", "by id + 1"));
+    let (folder, changed) = (Folder::new(), FUND.to_owned() + &PLEDGE.replace("merge 1", "merge 2"));
     folder.up(&(FUND.to_owned() + PLEDGE), false).unwrap();
     (0..6).for_each(|edit| _ = folder.up(&(FUND.to_owned() + &"\n".repeat(edit)), false).unwrap());
     assert!(folder.up(&changed, false).unwrap_err().to_string().contains("counted twice"));
@@ -120,7 +120,7 @@ fn an_edit_is_judged_against_the_version_that_was_rolled_back() {
         let present = loaded(&format!("{FUND}\n{pledge}"));
         choose(&present, vec![loaded(FUND)], vec![undone], Default::default(), Terms::default()).is_ok()
     };
-    assert!(follows(PLEDGE) && !follows(&PLEDGE.replace("by id", "by id + 1")));
+    assert!(follows(PLEDGE) && !follows(&PLEDGE.replace("merge 1", "merge 2")));
 }
 
 #[test]
@@ -217,30 +217,30 @@ fn an_upgrade_judges_a_request_that_no_node_carries_any_more() {
         folder.upgrade(listed, listed[listed.len() - 1], &[], text).map(|it| it.carried.len()).ok()
     };
     assert_eq!(follows(&[&first], FUND), Some(1));
-    assert_eq!(follows(&[&first, FUND], &first.replace("by id", "by id + 1")), None);
+    assert_eq!(follows(&[&first, FUND], &first.replace("merge 1", "merge 2")), None);
     assert_eq!(follows(&[&first, FUND], &format!("{first}\n")), Some(1));
     let refusal = Folder::new().upgrade(&[&first, FUND], FUND, &[], &format!("{first}\n")).err().unwrap();
     assert!(refusal.to_string().contains("--forget"), "{refusal}");
 }
 
 /// Builds a version without `pledge` in the first folder, and then in the second one that has it back, changed.
-fn is_put_back_by_hand(folders: [&Folder; 2], unknown: &Unknown, identity: &str) -> bool {
-    let (first, changed) = (FUND.to_owned() + PLEDGE, format!("{FUND}\n{}", PLEDGE.replace("by id", identity)));
+fn is_put_back_by_hand(folders: [&Folder; 2], unknown: &Unknown, merge: &str) -> bool {
+    let (first, changed) = (FUND.to_owned() + PLEDGE, format!("{FUND}\n{}", PLEDGE.replace("merge 1", merge)));
     assert!(folders[0].goes_out(FUND, &[&first], &Unknown::default(), &[&first]));
     folders[1].goes_out(&changed, &[FUND], unknown, &[&first, FUND])
 }
 
 #[test]
 fn a_build_by_hand_judges_each_version_that_was_kept_in_its_folder() {
-    let goes_out = |identity| is_put_back_by_hand([&Folder::new(); 2], &Unknown::default(), identity);
-    assert_eq!(["by id", "by id + 1"].map(goes_out), [true, false]);
+    let goes_out = |merge| is_put_back_by_hand([&Folder::new(); 2], &Unknown::default(), merge);
+    assert_eq!(["merge 1", "merge 2"].map(goes_out), [true, false]);
 }
 
 #[test]
 fn a_build_by_hand_in_a_new_folder_goes_out_only_if_it_is_given_the_history_and_passes() {
     let (old, nothing) = (Folder::new(), Unknown::default());
     let given = Unknown { history: vec![old.path("versions")], ..Unknown::default() };
-    let cases = [(&nothing, "by id + 1"), (&given, "by id + 1"), (&given, "by id")];
+    let cases = [(&nothing, "merge 2"), (&given, "merge 2"), (&given, "merge 1")];
     assert_eq!(cases.map(|it| is_put_back_by_hand([&old, &Folder::new()], it.0, it.1)), [false, false, true]);
 }
 
@@ -249,7 +249,7 @@ fn a_merge_or_a_path_that_is_put_back_changed_needs_consent() {
     let (without_merge, elsewhere) =
         (PLEDGE.replace("merge 1 into total[fund] by id |> ", ""), PLEDGE.replace("/funds", "/pots"));
     for (between, last) in
-        [(without_merge, PLEDGE.replace("by id", "by id + 1")), (elsewhere, PLEDGE.replace("Int", "Int(0..9)"))]
+        [(without_merge, PLEDGE.replace("merge 1", "merge 2")), (elsewhere, PLEDGE.replace("Int", "Int(0..9)"))]
     {
         let folder = Folder::new();
         [PLEDGE, &between].into_iter().for_each(|it| _ = folder.up(&(FUND.to_owned() + it), false).unwrap());

@@ -389,7 +389,7 @@ fn an_upgrade_from_another_folder_judges_a_version_that_no_node_carries_any_more
     let fleet = &Fleet::plan();
     let program = std::fs::read_to_string(fleet.path("program.calm")).unwrap();
     let tip = r#"request tip(desk: Text, id: Int) = POST "/tips"  tip |> merge 1 into tickets[desk] by id |> reply {}"#;
-    let endings = [tip, "// 2", "// 3", "// 4", "// 5", &tip.replace("by id", "by id + 1")];
+    let endings = [tip, "// 2", "// 3", "// 4", "// 5", &tip.replace("merge 1", "merge 2")];
     for (ending, number) in endings.into_iter().zip(1..) {
         std::fs::write(fleet.path(&format!("edit{number}")), format!("{program}{ending}")).unwrap();
     }
