@@ -17,7 +17,7 @@
 | --- | --- |
 | Constants that move within arithmetic, or `id + 1` for `id` | An identity keeps the *form* of its arithmetic (`forms.rs`), unless its bytes are new or it has all of its `once` |
 | A rule that comes an edit after the merge has changed | Against an earlier version, a merge counts as lost if its request no longer has its identity, or if the rule now has its amount and the request does not |
-| A new amount in an increment that two requests make | It is refused if both had the same form of identity and of amount, and the other request stays |
+| A new amount in an increment that two requests make | It is refused if both had the same form of amount and of identity, with the same names in it, and the other request stays. Without the names, any two of `merge 1 … by` a number would be taken to share |
 
 **Test.** `arithmetic_hides_no_constants` and `a_rule_does_not_replace_a_merge_that_an_earlier_edit_has_changed`, which were expected to fail, and `an_increment_that_two_requests_make_keeps_its_amount`.
 Older tests had used such edits as ones that consent waives. Eight now change an amount in place of `id + 1`, and in one the second request has another form of amount.

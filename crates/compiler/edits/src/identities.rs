@@ -226,6 +226,7 @@ impl<'a> Identity<'a> {
             && self.is_shared_with(other)
             && self.has_amount_of(other)
             && form(&self.inlined) == form(&other.inlined)
+            && names_in(self.program, &self.inlined) == names_in(other.program, &other.inlined)
     }
 
     /// Whether both are of rules, or of requests with one first name or one route.
@@ -249,6 +250,15 @@ impl<'a> Identity<'a> {
     fn has_type_of(&self, other: &Identity, has_names: bool) -> bool {
         let types = Types { programs: [self.program, other.program], has_names, alike: Vec::new() };
         { types }.are_alike(&self.written.ty, &other.written.ty)
+    }
+}
+
+/// The last name of each variable or field that an expression uses, as `id` is of both `id` and `event.id`.
+fn names_in<'p>(program: &'p Program, expr: &'p Expr) -> Vec<&'p str> {
+    match &expr.kind {
+        ExprKind::Var(id) => vec![&program.variables[*id].name],
+        ExprKind::Field(record, index) if let Type::Record(fields) = &record.ty => vec![&fields[*index].0],
+        _ => expr.children().into_iter().flat_map(|it| names_in(program, it)).collect(),
     }
 }
 

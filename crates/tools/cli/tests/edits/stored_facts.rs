@@ -310,6 +310,7 @@ fn an_increment_that_two_requests_make_keeps_its_amount() {
         assert_eq!(said(amounts, "\"told/{id}\""), "");
     }
     assert_eq!(said(["«1¦2»", "cents"], "\"gift/{id}\""), "");
+    assert_eq!(said(["«1¦2»", "1"], "\"gift/{fund}\""), "", "the other request counts other things");
 }
 
 #[test]
