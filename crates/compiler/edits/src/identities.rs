@@ -7,14 +7,15 @@ use becalm_ir::{Expr, ExprKind, Merge, Op, Program, Request, Span, StepId, Type}
 use becalm_syntax::Diagnostic;
 
 use crate::bytes::{Bytes, Scope};
-use crate::effects::target_of;
+use crate::effects::{identity_of, target_of};
+use crate::forms::{form, is_renumbered};
 use crate::inheritance::{Owner, can_meet, is_taken_over};
 use crate::inlining::inlined;
 use crate::requests::same_route;
 use crate::shapes::first_names;
 use crate::{once_on, walk};
 
-/// The `by` of one merge.
+/// The `by` of one merge, or the element that it gives to a set.
 pub struct Identity<'a> {
     program: &'a Program,
     target: u64,
@@ -25,6 +26,9 @@ pub struct Identity<'a> {
     /// The `once` that it follows.
     once: Option<StepId>,
     written: &'a Expr,
+    inlined: Expr,
+    /// The [`form`] of its merge's value.
+    amount: u64,
     kind: Option<i64>,
     /// Whether anything sets it off from the other identities of its type, as the start of `"refund/{id}"` does.
     pub has_constants: bool,
@@ -62,8 +66,9 @@ pub fn misplaced(old: &Program, between: &[&Program], new: &Program) -> Vec<Diag
             }
         };
         if others.clone().any(is_taken_for) {
-            let is_renumbered = |it: &Identity| it.step == new.step && it.kind != new.kind && it.has_type_of(new, true);
-            return Some(if olds.iter().any(is_renumbered) { renumbered(new) } else { taken_for_another(new) });
+            let has_another_number =
+                |it: &Identity| it.step == new.step && it.kind != new.kind && it.has_type_of(new, true);
+            return Some(if olds.iter().any(has_another_number) { renumbered(new) } else { taken_for_another(new) });
         }
         if olds.iter().any(is_inherited) {
             return Some(inherited(new.written.span));
@@ -95,7 +100,7 @@ pub const TAKEN: &str = "a new increment could be taken for a stored one";
 pub fn inherited(span: Span) -> Diagnostic {
     Diagnostic::new(TAKEN, span, "this has the constants that another merge had")
         .explain("What that merge has stored stays, so an increment with the same identity and amount would pass for its repeat.")
-        .hint("keep each constant where it was, and give a new merge one that the state has never had; or count in a new state")
+        .hint("keep each constant where it was, and give a new merge one that the state has never had; change the arms' tests in an edit of their own; or count in a new state")
 }
 
 fn renumbered(new: &Identity) -> Diagnostic {
@@ -110,9 +115,10 @@ fn taken_for_another(new: &Identity) -> Diagnostic {
         .hint("keep each type of identity that this state had, add variants last, and give a new `by` one of those types; or count in a new state")
 }
 
+pub const PARTED: &str = "an increment that another request or a rule has stored could be counted twice";
+
 fn parted(new: &Identity) -> Diagnostic {
-    let title = "an increment that another request or a rule has stored could be counted twice";
-    Diagnostic::new(title, new.written.span, "this would be stored in another way")
+    Diagnostic::new(PARTED, new.written.span, "this would be stored in another way")
         .explain("Both can make the same increment. Its bytes follow from its type, and from the place of that type among the state's.")
         .hint("give each `by` of this state a type that it had, as in `by \"refund/{id}\"` for a text, and keep one of each; or count in a new state")
 }
@@ -129,17 +135,29 @@ fn numbered(identity: &Expr) -> Option<(i64, &Expr)> {
     Some((kind, parts.get(1)?))
 }
 
-pub fn identities(program: &Program) -> Vec<Identity<'_>> {
+fn identities(program: &Program) -> Vec<Identity<'_>> {
+    of_merges(program, |merge| merge.identity.is_some())
+}
+
+pub fn identities_and_elements(program: &Program) -> Vec<Identity<'_>> {
+    of_merges(program, |_| true)
+}
+
+fn of_merges(program: &Program, is_wanted: fn(&Merge) -> bool) -> Vec<Identity<'_>> {
     let mut all = Vec::new();
     for request in &program.requests {
         let scope = Scope::of(request);
         walk(&request.flow, &mut |step, way| {
-            let Op::Merge(merge) = &step.op else { return };
-            let once = once_on(way).map(|it| it.id);
-            all.extend(Identity::of(program, Some(request), &scope, step.id, merge).map(|it| Identity { once, ..it }));
+            if let Op::Merge(merge) = &step.op
+                && is_wanted(merge)
+            {
+                let (own, once) = (Identity::of(program, Some(request), &scope, step.id, merge), once_on(way));
+                all.extend(own.map(|it| Identity { once: once.map(|it| it.id), ..it }));
+            }
         });
     }
-    all.extend(program.rules.iter().filter_map(|it| Identity::of(program, None, &Scope::default(), it.id, &it.merge)));
+    let rules = program.rules.iter().filter(|it| is_wanted(&it.merge));
+    all.extend(rules.filter_map(|it| Identity::of(program, None, &Scope::default(), it.id, &it.merge)));
     all
 }
 
@@ -151,10 +169,12 @@ impl<'a> Identity<'a> {
         step: StepId,
         merge: &'a Merge,
     ) -> Option<Self> {
-        let whole = merge.identity.as_ref()?;
-        let (kind, written) = numbered(whole).map_or((None, whole), |(kind, written)| (Some(kind), written));
-        let inlined = [written, whole].map(|it| inlined(program, scope, it));
-        let [plain, stored] = inlined.each_ref().map(|it| Bytes::of(program, scope, it));
+        let whole = identity_of(program, merge)?;
+        let (kind, written) =
+            merge.identity.as_ref().and_then(numbered).map_or((None, whole), |(kind, written)| (Some(kind), written));
+        let amount = form(&inlined(program, scope, &merge.value));
+        let [inlined, whole] = [written, whole].map(|it| inlined(program, scope, it));
+        let [plain, stored] = [&inlined, &whole].map(|it| Bytes::of(program, scope, it));
         let is_constant = |it| {
             let kind = &scope.value(it).kind;
             matches!(
@@ -162,7 +182,7 @@ impl<'a> Identity<'a> {
                 ExprKind::Bool(_) | ExprKind::Int(_) | ExprKind::Text(_) | ExprKind::Variant(..) | ExprKind::Call(..)
             )
         };
-        let has_constants = scope.value(&inlined[0]).subexpressions().any(is_constant);
+        let has_constants = scope.value(&inlined).subexpressions().any(is_constant);
         let request = declared.map(|it| program.first_name_of_request(it));
         Some(Identity {
             program,
@@ -172,6 +192,8 @@ impl<'a> Identity<'a> {
             declared,
             once: None,
             written,
+            inlined,
+            amount,
             kind,
             has_constants,
             plain,
@@ -184,6 +206,29 @@ impl<'a> Identity<'a> {
         self.target == other.target && self.stored.overlaps(&other.stored)
     }
 
+    /// Whether this can give one thing the value that the `old` one gave to another, by its constants or its arithmetic.
+    pub fn renumbers(&self, old: &Identity) -> bool {
+        self.can_equal(old) && is_renumbered(&old.inlined, &self.inlined)
+    }
+
+    /// Whether the two can name the same things, whatever numbers their types have.
+    pub fn is_written_like(&self, other: &Identity) -> bool {
+        self.target == other.target && self.has_constants == other.has_constants && self.plain.overlaps(&other.plain)
+    }
+
+    pub fn has_amount_of(&self, other: &Identity) -> bool {
+        self.amount == other.amount
+    }
+
+    /// Whether a merge of another request, or a rule, is written so as to make the very same increments.
+    pub fn is_repeated_by(&self, other: &Identity) -> bool {
+        self.request != other.request
+            && self.is_shared_with(other)
+            && self.has_amount_of(other)
+            && form(&self.inlined) == form(&other.inlined)
+            && names_in(self.program, &self.inlined) == names_in(other.program, &other.inlined)
+    }
+
     /// Whether both are of rules, or of requests with one first name or one route.
     fn has_request_of(&self, other: &Identity) -> bool {
         self.request == other.request
@@ -192,7 +237,10 @@ impl<'a> Identity<'a> {
 
     /// Whether a merge that does not follow the same `once` can make this increment too.
     pub fn is_shared_with(&self, other: &Identity) -> bool {
-        (self.request, self.once) != (other.request, other.once) && self.is_stored_like(other) && self.can_equal(other)
+        let are_two_rules = self.request.is_none() && self.step != other.step;
+        (are_two_rules || (self.request, self.once) != (other.request, other.once))
+            && self.is_stored_like(other)
+            && self.can_equal(other)
     }
 
     fn is_stored_like(&self, other: &Identity) -> bool {
@@ -202,6 +250,15 @@ impl<'a> Identity<'a> {
     fn has_type_of(&self, other: &Identity, has_names: bool) -> bool {
         let types = Types { programs: [self.program, other.program], has_names, alike: Vec::new() };
         { types }.are_alike(&self.written.ty, &other.written.ty)
+    }
+}
+
+/// The last name of each variable or field that an expression uses, as `id` is of both `id` and `event.id`.
+fn names_in<'p>(program: &'p Program, expr: &'p Expr) -> Vec<&'p str> {
+    match &expr.kind {
+        ExprKind::Var(id) => vec![&program.variables[*id].name],
+        ExprKind::Field(record, index) if let Type::Record(fields) = &record.ty => vec![&fields[*index].0],
+        _ => expr.children().into_iter().flat_map(|it| names_in(program, it)).collect(),
     }
 }
 
