@@ -7,8 +7,10 @@
 
 use super::Caller;
 use super::debts::class_of;
-use crate::Time;
+use super::peers::Need;
+use super::window::Window;
 use crate::env::Env;
+use crate::{MAX_GROUPS, Time};
 
 impl Caller {
     pub fn backlog(&self, now: Time) -> usize {
@@ -23,24 +25,32 @@ impl Caller {
         at_the_median(windows.filter(|&(_, answers)| answers > 0).collect())
     }
 
-    /// Whether the steps of this node's workflows wait for credits for about a period of [`Throughput`], on average over those
-    /// that are answered. No window counts for more than three, so one shard that is slow or down holds up only its own.
+    /// Whether at least every other workflow of this node, on average, meets a queue that is a period of [`Throughput`] long.
+    /// That may be at many leaders or shards, or at one that has a popular key.
     ///
-    /// A front's windows have its requests too, so they say nothing of this.
+    /// A window that answers under half as much as the others of its kind is left out, so one shard that is slow or down holds up
+    /// only the workflows that need it. A front's windows have its requests too, so they say nothing of this.
     ///
     /// [`Throughput`]: crate::flow_control::Throughput
     pub fn are_steps_behind(&self, env: &Env) -> bool {
         if !self.has_queue() || env.config.front {
             return false;
         }
-        let (mut queued, mut answered) = (0, 0);
-        for window in self.windows.but_for_rules() {
-            let answers = window.answers.in_last_period(env.now);
-            queued += window.queue.len().min(3 * answers);
-            answered += answers;
-        }
-        queued > answered
+        let load = |it: &Window| (it.queue.len(), it.answers.in_last_period(env.now));
+        let late_in = |tier| {
+            let leaders = (0..MAX_GROUPS as u8).flat_map(|group| self.windows.across(tier, Need::Leader(group)));
+            late_answers(leaders.map(load)) + late_answers(self.windows.across(tier, Need::Majority).map(load))
+        };
+        let late: usize = (0..env.config.layout.tiers.len()).map(late_in).sum();
+        2 * late > env.admitted.in_last_period(env.now)
     }
+}
+
+/// Takes the queue and the recent answers of each window of one kind. Gives the answers of those that are late, and not slow.
+fn late_answers(windows: impl Iterator<Item = (usize, usize)> + Clone) -> usize {
+    let used = windows.filter(|&(_, answers)| answers > 0);
+    let (count, all) = used.clone().fold((0, 0), |(count, all), (_, answers)| (count + 1, all + answers));
+    used.filter(|&(queued, answers)| queued > answers && 2 * answers * count >= all).map(|it| it.1).sum()
 }
 
 /// Takes each window's queue and its recent answers.
@@ -59,6 +69,12 @@ fn at_the_median(mut windows: Vec<(usize, usize)>) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_queue_counts_at_a_busy_leader_but_not_at_a_slow_one() {
+        let beside_59_others = |window| late_answers([window].into_iter().chain([(0, 10); 59]));
+        assert_eq!([(200, 120), (100, 120), (200, 6), (200, 2), (200, 0)].map(beside_59_others), [120, 0, 6, 0, 0]);
+    }
 
     #[test]
     fn only_queues_that_most_answers_have_met_are_a_backlog() {

@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::flow_control::Throughput;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
-use crate::{RequestId, Time};
+use crate::{RequestId, SECOND, Time};
 
 /// What is usual is an average over about this many periods of [`Throughput`].
 const USUAL_OVER: f64 = 32.0;
@@ -33,6 +33,14 @@ impl Demands {
     pub fn new(are_all_roles_coordinated: bool) -> Demands {
         Demands { of_leaders: Demand::default(), of_replicas: are_all_roles_coordinated.then(Demand::default) }
     }
+
+    /// Notes that the shard is asked for something. A gateway may start, or a shard be made, in the middle of an overload.
+    #[inline]
+    fn begin(&mut self, now: Time) {
+        if self.of_leaders.learns_until == Time::default() {
+            self.of_replicas.iter_mut().chain([&mut self.of_leaders]).for_each(|it| it.learns_until = now + SECOND);
+        }
+    }
 }
 
 /// How many new requests there are for one side.
@@ -41,6 +49,8 @@ struct Demand {
     recent: Throughput,
     /// The count of a period in which the other side was not overloaded, and the last period that has been judged.
     usual: (f64, u64),
+    /// Until when this side has too short a past to know what is usual, and takes the present for it.
+    learns_until: Time,
 }
 
 impl Demand {
@@ -51,6 +61,8 @@ impl Demand {
         if passed > 0 && !is_overloaded {
             let kept = (0..passed.min(256)).fold(*usual, |kept, _| kept - kept / USUAL_OVER);
             *usual = kept + self.recent.in_last_period(now) as f64 / USUAL_OVER;
+        } else if passed > 0 && now < self.learns_until {
+            *usual = usual.max(self.recent.in_last_period(now) as f64);
         }
         self.recent.count(now);
     }
@@ -65,6 +77,7 @@ impl Caller {
     #[inline]
     pub(super) fn count_demand(&mut self, env: &Env, target: Target, request: RequestId) {
         if self.demand_for(target).is_some() {
+            self.windows.demands(target.0).begin(env.now);
             let is_overloaded = self.overloaded_beside(env, target, request).is_some();
             self.demand_for(target).expect("it is there").count(env.now, is_overloaded);
         }
@@ -99,9 +112,11 @@ impl Caller {
         if !matches!(need, Need::Majority) {
             return is_overloaded(Need::Majority).then_some((shard, Need::Majority));
         }
-        let leaders = || env.config.layout.groups(shard).map(|(group, _)| Need::Leader(group.index));
-        leaders().all(is_overloaded).then_some(())?;
-        Some((shard, leaders().nth((request as usize).checked_rem(leaders().count())?)?))
+        let groups = || env.config.layout.groups(shard).map(|(group, _)| group.index);
+        let mut overloaded =
+            |group| [Need::NewWorkflow(group), Need::Leader(group)].into_iter().find(|&it| is_overloaded(it));
+        groups().all(|group| overloaded(group).is_some()).then_some(())?;
+        Some((shard, overloaded(groups().nth((request as usize).checked_rem(groups().count())?)?)?))
     }
 
     #[inline]
@@ -123,6 +138,16 @@ mod tests {
             (0..count).for_each(|_| demand.count(Time(period * Throughput::PERIOD), is_overloaded));
         }
         demand.has_surged(Time(200 * Throughput::PERIOD))
+    }
+
+    #[test]
+    fn steady_demand_has_not_surged_at_a_gateway_that_starts_during_an_overload() {
+        let mut demands = Demands::new(false);
+        for now in (100..200).flat_map(|period| [Time(period * Throughput::PERIOD); 10]) {
+            demands.begin(now);
+            demands.of_leaders.count(now, true);
+        }
+        assert!(!demands.of_leaders.has_surged(Time(200 * Throughput::PERIOD)));
     }
 
     #[test]

@@ -108,7 +108,8 @@ impl Caller {
             Some(_) => CREDITS_AT_HEIRS / self.switches.heirs.iter().copied().filter(is_new).count() as Credits,
             None => Credits::MAX,
         };
-        let window = self.windows.of((shard, group_of(need).map_or(Need::Majority, Need::Leader)));
+        let own = group_of(need).map_or(Need::Majority, Need::Leader);
+        let window = self.windows.of((shard, if let Need::NewWorkflow(_) = need { need } else { own }));
         let is_full = window.used() >= share.max(LEAST_CREDITS_AT_AN_HEIR) || !window.admits(class_of(1, 0));
         is_full && self.switches.heard_of(shard).is_some() || self.awaited_until(env, target).is_some()
     }

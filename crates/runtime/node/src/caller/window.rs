@@ -1,4 +1,5 @@
-//! A caller's windows: one for each shard's replicas, another for what rules write there, and one for each group's leader.
+//! A caller's windows: one for each shard's replicas, another for what rules write there, and two for each group's leader,
+//! of which one is for new events.
 //!
 //! Every send takes credits from its window, and a sub-request that finds too few waits in that window's queue. Windows
 //! are independent, so a slow shard holds up only what is meant for it.
@@ -11,12 +12,13 @@ use super::peers::Need;
 use super::sending::LONGEST_BACKOFF;
 use super::shedding::Demands;
 use super::timeout::Timeout;
+use super::work::WORKFLOW_COST;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue, STANDING};
 use crate::sim_hooks::{Bug, planted};
-use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
+use crate::wire::{Admissions, CorrelationId};
+use crate::{Credits, GroupId, MAX_GROUPS, Micros, SECOND, Shard, Time};
 
 /// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
 pub const URGENT: usize = 0;
@@ -26,7 +28,7 @@ const ANSWERS_FOR_A_REPEAT: u32 = 10;
 const SAVED_REPEATS: u32 = 256;
 
 /// How many windows a node has at each shard for its own work.
-const OWN: usize = 2 + MAX_GROUPS;
+const OWN: usize = 2 + 2 * MAX_GROUPS;
 
 pub struct Windows {
     /// The windows of each shard, by role and shard: that of its replicas, that for rules, and those of its groups' leaders.
@@ -114,6 +116,18 @@ impl Windows {
         }
     }
 
+    /// Sizes both windows at a group's leader.
+    pub fn grant_at_leader(&mut self, GroupId { shard, index }: GroupId, credits: Credits, admissions: Admissions) {
+        let for_events = match admissions {
+            Admissions::ANY => credits,
+            // Nothing takes more than a quarter of a window, so in the smallest an event takes one credit.
+            Admissions(events @ ..4) => events.into(),
+            Admissions(events) => Credits::from(events) * WORKFLOW_COST,
+        };
+        self.of((shard, Need::Leader(index))).size = credits.max(1);
+        self.of((shard, Need::NewWorkflow(index))).size = credits.min(for_events).max(1);
+    }
+
     pub fn is_window_of(&self, window: &Window, (shard, need): Target) -> bool {
         self.all[shard.tier as usize][shard.index as usize].get(index(need)).is_some_and(|it| std::ptr::eq(it, window))
     }
@@ -122,8 +136,9 @@ impl Windows {
         self.all.iter().flatten().flatten()
     }
 
-    pub fn but_for_rules(&self) -> impl Iterator<Item = &Window> {
-        self.iter().filter(|it| it.twins == 0)
+    /// The window of this kind at each shard of a tier.
+    pub fn across(&self, tier: usize, need: Need) -> impl Iterator<Item = &Window> + Clone {
+        self.all[tier].iter().map(move |windows| &windows[index(need)])
     }
 
     pub fn enqueue(&mut self, now: Time, target: Target, class: usize, rank: Option<usize>, id: CorrelationId) {
@@ -156,7 +171,8 @@ fn index(need: Need) -> usize {
     match need {
         Need::Majority => 0,
         Need::Rules => 1,
-        Need::Leader(group) | Need::NewWorkflow(group) => 2 + usize::from(group),
+        Need::Leader(group) => 2 + 2 * usize::from(group),
+        Need::NewWorkflow(group) => 3 + 2 * usize::from(group),
         Need::ForOthers(group) => OWN + group.map_or(0, |group| 1 + usize::from(group)),
     }
 }

@@ -20,9 +20,6 @@ const WORK_FOR_A_REST: Micros = 9;
 /// An iteration with this much CPU time is a queue by itself. The loop may then rest only because its callers are waiting for it.
 const LONG_WORK: Micros = 4 * TARGET_DELAY;
 const STEPS_FIRST: Credits = 8;
-/// A workflow's cost shows only several round trips after its credit was used. So a grant that admits workflows grows only this
-/// often, unless the loop has time to rest.
-const CAUTIOUS_GROWTH: Micros = 8 * TARGET_DELAY;
 
 /// What handling this many bytes costs, beyond the request that they belong to.
 pub fn credits_for(bytes: usize) -> Credits {
@@ -35,18 +32,13 @@ pub struct Grant {
     changed_at: Time,
     /// The time for which the loop has been busy, less what its rests make up for.
     unrested: Micros,
-    pub puts_steps_first: bool,
+    puts_steps_first: bool,
 }
 
 impl Grant {
     /// A node begins with its greatest grant, so that a burst after a quiet time is not held back.
     pub fn new(range: RangeInclusive<Credits>) -> Grant {
         Grant { credits: *range.end(), range, changed_at: Time::MIN, unrested: 0, puts_steps_first: false }
-    }
-
-    /// Whether long iterations have shrunk the grant, as no single stall does, and the last, which took `delay`, was long too.
-    pub fn is_short_of_time(&self, delay: Micros) -> bool {
-        self.credits <= self.range.end() / 4 && delay > TARGET_DELAY / 2
     }
 
     /// For a replica of a divided tier that runs workflows and has no uncoordinated role. What gateways ask of it is what starts the steps of its
@@ -61,13 +53,10 @@ impl Grant {
         if self.puts_steps_first { granted.saturating_mul(STEPS_FIRST).min(*self.range.end()) } else { granted }
     }
 
-    /// Whether the last iteration, which took `delay`, was long, in a loop that has no time to rest.
-    pub fn is_shrinking(&self, delay: Micros) -> bool {
-        self.unrested == STANDS_AFTER && delay > TARGET_DELAY
-    }
-
-    pub fn has_shrunk(&self) -> bool {
-        self.credits < *self.range.end()
+    /// How many workflows a leader here may keep at work, however short of time its loop is: one for each credit of its steps.
+    pub fn for_workflows(&self) -> usize {
+        let weight = if self.puts_steps_first { STEPS_FIRST } else { 1 };
+        if self.credits < *self.range.end() { weight as usize * self.credits as usize } else { usize::MAX }
     }
 
     pub fn report_rest(&mut self, rest: Micros) {
@@ -78,12 +67,10 @@ impl Grant {
     pub fn report_delay(&mut self, now: Time, delay: Micros, worked: Micros) {
         self.unrested = STANDS_AFTER.min(self.unrested + delay);
         let (credits, stands) = (Micros::from(self.credits), self.unrested == STANDS_AFTER || worked > LONG_WORK);
-        let is_cautious = self.puts_steps_first && self.unrested > STANDS_AFTER / 2;
-        let grows_every = if is_cautious { CAUTIOUS_GROWTH } else { TARGET_DELAY };
         let wanted = match delay > TARGET_DELAY && stands && !planted(Bug::GrantIgnoresDelay) {
             // One long stall says little about the load, so it takes away at most half.
             true => (credits * TARGET_DELAY / delay).max(credits / 2),
-            false if now >= self.changed_at + grows_every => credits + credits.div_ceil(8),
+            false if now >= self.changed_at + TARGET_DELAY => credits + credits.div_ceil(8),
             false => return,
         };
         (self.credits, self.changed_at) = ((wanted as Credits).clamp(*self.range.start(), *self.range.end()), now);

@@ -4,16 +4,16 @@
 //! a shard's credits. Whatever has begun is charged to one account of [`Memory`]. Both serve the smallest share first,
 //! and drop from the largest.
 
+mod admission;
 mod grant;
 mod memory;
-mod precedence;
 mod queue;
 mod room;
 mod throughput;
 
+pub(crate) use admission::AdmissionLimit;
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
-pub(crate) use precedence::Precedence;
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
 pub(crate) use room::{Charge, Room};
 pub use throughput::Throughput;

@@ -118,7 +118,6 @@ impl Node {
         match input {
             Input::Request { id, request, waited } => {
                 self.isolation.asked(&self.env);
-                self.env.precedence.serve_client();
                 let is_out_of_service = self.disk_failed || self.is_waiting();
                 let gateway = self.gateway.as_mut().expect("only a gateway or a front is given requests");
                 gateway.take_back_id(&mut self.env, &mut self.caller, id);

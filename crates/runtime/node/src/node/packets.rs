@@ -105,9 +105,6 @@ impl Node {
         self.handle_cut_message(node, header, &message);
         let (env, caller) = (&mut self.env, &mut self.caller);
         let replica = env.shard_and_index(node).map(|(_, replica_index)| Responder { node, replica_index, header });
-        if replica.is_none() && matches!(message, Message::ToReplica(..) | Message::Forward(_, Forwarded::Quorum(..))) {
-            env.precedence.serve_client();
-        }
         match (message, &replica, &mut self.storage_node) {
             (Message::FromReplica(correlation_id, reply), Some(from), _) => {
                 caller.handle_reply(env, from, correlation_id, reply)
@@ -206,14 +203,7 @@ impl Node {
             Some(storage_node) => storage_node.may_send().then(|| storage_node.header(&self.env))?,
             None => Header::default(),
         };
-        let workflow_backpressure =
-            if self.env.must_workflows_give_way() { u8::MAX } else { header.workflow_backpressure };
-        Some(Header {
-            layout_version: self.env.config.layout.version,
-            cut: self.cuts.latest,
-            workflow_backpressure,
-            ..header
-        })
+        Some(Header { layout_version: self.env.config.layout.version, cut: self.cuts.latest, ..header })
     }
 
     /// Handles the packets that this node has addressed to itself. Returns whether there were any.

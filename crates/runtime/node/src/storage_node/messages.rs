@@ -189,14 +189,12 @@ impl StorageNode {
     fn serve_rows(&mut self, env: &mut Env, caller: &mut Caller, from: NodeId, header: &Header, rows: &[Row]) {
         let mut stored = Group::new();
         rows.iter().for_each(|row| stored.push(self.disk.keys.lattice(row.key.table, row.key.key)));
-        let (cold, is_for_clients) = (self.load_rows(rows, &stored), env.shard_and_index(from).is_none());
+        let cold = self.load_rows(rows, &stored);
         let mut cold = cold.chunk_by(|a, b| a.0 == b.0).peekable();
         for (at, row) in rows.iter().enumerate() {
             if let Some(keys) = cold.next_if(|keys| keys[0].0 == at) {
                 self.defer(env, from, header, &row.message(), keys);
                 continue;
-            } else if is_for_clients {
-                env.precedence.serve_client();
             }
             self.serve(env, caller, (from, row.id), (row.key.table, &stored[at]), row.request());
         }

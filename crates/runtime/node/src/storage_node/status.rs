@@ -38,7 +38,7 @@ impl StorageNode {
         for (index, Member { group, leader, .. }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {
             header.leaders[index] = group.leader();
             let Some(leader) = leader else { continue };
-            header.workflow_backpressure |= u8::from(leader.has_workflow_backpressure(env)) << index;
+            header.admissions = header.admissions.min(leader.admissions(env));
         }
         header
     }

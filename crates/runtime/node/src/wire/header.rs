@@ -31,9 +31,8 @@ pub struct Header {
     pub credits: Credits,
     /// Whether the sender has no room for new writes.
     pub overloaded: bool,
-    /// The groups, as a mask, that the sender leads and that have no room for new workflows. Such a leader still takes
-    /// other requests, which may be what its workflows are waiting for.
-    pub workflow_backpressure: u8,
+    /// How many new events the receiver may have waiting at each group that the sender leads.
+    pub admissions: Admissions,
     /// A term of each of the shard's Raft groups, and the replica index of its leader.
     pub leaders: PerGroup<Option<(Term, u8)>>,
     /// The incarnation that the sender would begin, if it is waiting. Then nothing but its heartbeats is believed.
@@ -44,6 +43,23 @@ pub struct Header {
     /// The furthest log position that the sender has seen from the receiver. A receiver whose log is shorter has been
     /// rolled back, and must start a new incarnation.
     pub last_seen: LastSeen,
+}
+
+/// A number of events that have been sent to a leader and are not yet admitted. A leader that takes none still takes other
+/// requests, which may be what its workflows are waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Admissions(pub u8);
+
+impl Admissions {
+    pub const NONE: Admissions = Admissions(0);
+    /// As many as the receiver has credits for.
+    pub const ANY: Admissions = Admissions(u8::MAX);
+}
+
+impl Default for Admissions {
+    fn default() -> Admissions {
+        Admissions::ANY
+    }
 }
 
 /// What ails the sender. It is sent as one byte.

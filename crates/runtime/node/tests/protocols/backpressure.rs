@@ -76,6 +76,31 @@ fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
 }
 
 #[test]
+fn a_leader_that_takes_on_nothing_new_still_takes_settlements_and_reads() {
+    let mut cluster = Cluster::tuned(crate::without_credits);
+    assert_eq!(cluster.ask("increment u 0"), "Done");
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(10 * MILLISECOND);
+    let [leader, peers @ ..] = UNITS;
+    cluster.disconnect(&peers, &[leader]);
+    (0..12).for_each(|n| _ = cluster.send(&format!("increment v {n}{}", "x".repeat(1_000_000))));
+    cluster.wait(MILLISECOND);
+    let count = cluster.send("count w");
+    cluster.answer_calls();
+    cluster.wait(MILLISECOND);
+    // No copy of either can come from now on.
+    cluster.cut_links.clear();
+    cluster.disconnect(&[GATE], &UNITS);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.deliver_lost(peers[0], leader);
+    cluster.wait(SECOND);
+    assert_eq!(cluster.answer_so_far(count).as_deref(), Some("Units([0])"));
+    assert_eq!(cluster.answer_so_far(buy).as_deref(), Some("sealed "));
+    assert_eq!(cluster.figure(cluster.leader(FLOWS), "workflows_in_flight"), 0);
+}
+
+#[test]
 fn a_leader_that_cannot_reach_its_peers_holds_only_a_few_mib_of_reads() {
     let mut cluster = Cluster::tuned(crate::without_credits);
     let [leader, peers @ ..] = UNITS;

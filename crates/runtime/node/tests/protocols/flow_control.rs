@@ -298,23 +298,3 @@ fn requests_that_are_resent_for_ever_do_not_keep_the_window_from_others() {
         assert_eq!(cluster.answer(buy), "sealed ", "the take was never sent");
     }
 }
-
-#[test]
-fn a_leader_with_no_time_to_rest_admits_one_workflow_in_50_ms_and_the_rest_once_it_has_time() {
-    let flows = vec![FLOWS.into(), vec![10, 11, 12]];
-    let mut cluster = Cluster::with_shards(1, vec![vec![SETS.into()], flows, vec![crate::cluster::UNITS.into()]]);
-    (0..21).for_each(|unit| assert_eq!(cluster.ask(&format!("increment u {unit}")), "Done"));
-    let (leader, layout) = (cluster.leader(FLOWS), cluster.layout());
-    let mut carts = (0..).map(|cart| format!("k{cart}")).filter(|cart| layout.shard_of(1, cart.as_bytes()).index == 0);
-    assert_eq!(cluster.ask(&format!("buy {} 1", carts.next().unwrap())), "sealed ");
-    cluster.wait(50 * MILLISECOND);
-    (0..20).for_each(|_| crate::cells::tell(&mut cluster, leader, |node| node.report_delay(10 * MILLISECOND)));
-    let before = cluster.figure(leader, "workflows");
-    let buys = Vec::from_iter(carts.take(20).map(|cart| cluster.send(&format!("buy {cart} 1"))));
-    cluster.wait(75 * MILLISECOND);
-    assert_eq!(cluster.figure(leader, "workflows") - before, 2);
-    crate::cells::tell(&mut cluster, leader, |node| node.report_delay(MILLISECOND));
-    cluster.wait(50 * MILLISECOND);
-    assert_eq!(cluster.figure(leader, "workflows") - before, 20);
-    buys.into_iter().for_each(|buy| assert_eq!(cluster.answer(buy), "sealed "));
-}

@@ -1,24 +1,26 @@
 //! New events wait for the workflows that have begun.
 //!
-//! Nearly all of a workflow's cost comes after its admission, and at other shards, so credits cannot tell how many to admit.
-//! A leader that is behind therefore leaves new events unanswered in a queue. They keep their credits meanwhile, so the rest
-//! wait at their gateways, where they can still be refused. See `journal/admitting-workflows.md`.
+//! A leader at its [`AdmissionLimit`] leaves new events unanswered in a queue. It may not refuse them, since another copy
+//! could still be admitted. So it tells each gateway to have only a few here, and the rest wait where they can be refused.
+
+use std::collections::{BTreeSet, VecDeque};
 
 use super::Scheduler;
-use crate::env::Env;
-use crate::flow_control::{Queue, STANDING};
+use crate::flow_control::{AdmissionLimit, LONGEST_WAIT, STANDING};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
-use crate::wire::{Admission, CorrelationId};
-use crate::{Micros, NodeId, Time};
-
-const LONG_WAIT: Micros = 4 * STANDING;
+use crate::wire::{Admission, Admissions, CorrelationId};
+use crate::{NodeId, Time};
 
 #[derive(Default)]
 pub struct Arrivals {
-    queue: Queue<(NodeId, CorrelationId, Admission)>,
-    /// However far behind the leader is, it admits one event at this time. What keeps it behind may be no workflow's doing.
+    /// The oldest goes first, since its gateway can send no other until it is admitted.
+    queue: VecDeque<(Time, NodeId, CorrelationId, Admission)>,
+    limit: AdmissionLimit,
+    /// The senders of the events that have had to wait under the present limit.
+    gateways: BTreeSet<NodeId>,
+    /// However many workflows are at work, one event is admitted at this time. They may all wait for a shard that is down.
     next_turn: Time,
 }
 
@@ -28,31 +30,40 @@ impl Arrivals {
     }
 
     pub fn next_timer(&self) -> Time {
-        if self.is_empty() { Time::MAX } else { self.next_turn }
+        if self.is_empty() { Time::MAX } else { self.next_turn.min(self.limit.review_at()) }
     }
 
-    /// Whether gateways must be told to keep new events back, because they have credits for more than can wait here.
-    pub fn are_too_many(&self, env: &Env) -> bool {
-        self.queue.oldest().is_some_and(|since| env.now >= since + LONG_WAIT) && !env.grant.has_shrunk()
+    /// Together the gateways may have half as many events here as may be at work, which is enough to fill each place at once.
+    pub fn for_each_gateway(&self) -> Admissions {
+        let events = self.limit.most().map(|most| most.div_ceil(2 * self.gateways.len().max(1)));
+        events.and_then(|it| it.try_into().ok()).map_or(Admissions::ANY, Admissions)
     }
 
     /// Whether an event that has just come must wait.
-    pub fn must_wait(&mut self, cx: &Context) -> bool {
-        !self.is_empty() || !self.take_turn(cx)
+    pub fn must_wait(&mut self, now: Time, at_work: usize) -> bool {
+        !self.is_empty() || !self.take_turn(now, at_work)
     }
 
     pub fn push(&mut self, now: Time, from: NodeId, correlation_id: CorrelationId, admission: Admission) {
         covered("new event waited for workflows that had begun");
-        self.queue.push(now, 0, (from, correlation_id, admission));
+        self.gateways.insert(from);
+        self.queue.push_back((now, from, correlation_id, admission));
     }
 
-    fn take_turn(&mut self, cx: &Context) -> bool {
-        let Context { env, caller, .. } = cx;
-        let is_behind =
-            env.grant.puts_steps_first && env.grant.is_shrinking(env.host_delay) || caller.are_steps_behind(env);
-        let has_turn = !is_behind || env.now >= self.next_turn;
+    /// A loop that is short of time may have other causes, so workflows keep their share of it. A queue of their own steps
+    /// shows that there are too many.
+    fn review(&mut self, cx: &Context, at_work: usize) {
+        let able = if cx.caller.are_steps_behind(cx.env) { 0 } else { cx.env.grant.for_workflows() };
+        self.limit.review(cx.env.now, at_work, able);
+        if self.limit.most().is_none() {
+            self.gateways.clear();
+        }
+    }
+
+    fn take_turn(&mut self, now: Time, at_work: usize) -> bool {
+        let has_turn = self.limit.most().is_none_or(|most| at_work < most) || now >= self.next_turn;
         if has_turn {
-            self.next_turn = env.now + STANDING;
+            self.next_turn = now + STANDING;
         }
         has_turn
     }
@@ -61,9 +72,12 @@ impl Arrivals {
 impl Scheduler {
     /// An event that has waited too long is dropped, since its caller asks again.
     pub(super) fn admit_arrivals(&mut self, cx: &mut Context) {
-        while self.arrivals.queue.pop_expired(cx.env.now).is_some() {}
-        while !self.arrivals.is_empty() && self.arrivals.take_turn(cx) {
-            let (_, (from, correlation_id, admission)) = self.arrivals.queue.pop(cx.env.now).expect("there is one");
+        if cx.env.now >= self.arrivals.limit.review_at() {
+            self.arrivals.review(cx, self.paging.total.at_work);
+        }
+        while self.arrivals.queue.pop_front_if(|oldest| cx.env.now >= oldest.0 + LONGEST_WAIT).is_some() {}
+        while !self.arrivals.is_empty() && self.arrivals.take_turn(cx.env.now, self.paging.total.at_work) {
+            let (_, from, correlation_id, admission) = self.arrivals.queue.pop_front().expect("there is one");
             if !cx.proposer.is_full()
                 && let Some(outcome) = self.admit_in_turn(cx, from, correlation_id, admission, true)
             {

@@ -91,3 +91,17 @@ pub(super) enum State {
     Answering(Reply),
     Answered,
 }
+
+impl State {
+    /// Whether the wait is for a step, a commit or a turn to run, and so grows with the load on the cluster.
+    pub fn is_at_work(&self) -> bool {
+        matches!(
+            self,
+            State::Ready { .. }
+                | State::Logging(_)
+                | State::Working { .. }
+                | State::Checking { .. }
+                | State::Settling { .. }
+        )
+    }
+}

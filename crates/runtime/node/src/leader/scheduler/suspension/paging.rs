@@ -48,6 +48,7 @@ impl Paging {
         self.total.memory = self.total.memory + after.memory - before.memory;
         self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
         self.total.expected_cost = self.total.expected_cost + after.expected_cost - before.expected_cost;
+        self.total.at_work = self.total.at_work + after.at_work - before.at_work;
         self.total.room_taken = self.total.room_taken + after.room_taken - before.room_taken;
         self.total.room_awaited = self.total.room_awaited + after.room_awaited - before.room_awaited;
         env.memory.update(Holder::Workflows, before.memory, after.memory);
