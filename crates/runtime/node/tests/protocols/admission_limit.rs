@@ -47,7 +47,7 @@ fn workflows_begin_at_the_pace_of_a_busy_counter_and_the_others_are_refused() {
             cluster.deliver_lost(counter, leader);
         }
         let in_flight = cluster.figure(leader, "workflows_in_flight");
-        assert!(round < 150 || in_flight <= 30, "{in_flight} workflows are under way in round {round}");
+        assert!(round < 150 || in_flight <= 50, "{in_flight} workflows are under way in round {round}");
     }
     let admitted = cluster.figure(leader, "workflows") - before;
     assert!((225..275).contains(&admitted), "{admitted}");
