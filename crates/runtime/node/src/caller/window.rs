@@ -47,6 +47,8 @@ pub struct Window {
     used: Credits,
     /// The most that a receiver grants.
     greatest: Credits,
+    /// Whether these are events whose leader limits its workflows. Their queue then says nothing of that shard's time.
+    is_at_a_limit: bool,
     /// How many other nodes send the same work.
     twins: usize,
     /// Until when nothing is sent, if this node's share is less than one credit.
@@ -125,7 +127,8 @@ impl Windows {
             Admissions(events) => Credits::from(events) * WORKFLOW_COST,
         };
         self.of((shard, Need::Leader(index))).size = credits.max(1);
-        self.of((shard, Need::NewWorkflow(index))).size = credits.min(for_events).max(1);
+        let of_events = self.of((shard, Need::NewWorkflow(index)));
+        (of_events.size, of_events.is_at_a_limit) = (credits.min(for_events).max(1), admissions != Admissions::ANY);
     }
 
     pub fn is_window_of(&self, window: &Window, (shard, need): Target) -> bool {
@@ -185,7 +188,9 @@ impl Window {
 
     /// Whether the receiver has shrunk its grant, and ordinary work has a standing queue.
     pub fn is_overloaded(&self, now: Time) -> bool {
-        self.size < self.greatest && self.queue.oldest_of(class_of(1, 0)).is_some_and(|since| now >= since + STANDING)
+        self.size < self.greatest
+            && !self.is_at_a_limit
+            && self.queue.oldest_of(class_of(1, 0)).is_some_and(|since| now >= since + STANDING)
     }
 
     pub fn may_dequeue(&self) -> bool {
