@@ -335,3 +335,6 @@ On thirty quiet machines, `5e352f38` answered 2,000,000 requests a second with a
 **The questions, for six machines:** how much of that round trip is the network's, and how much the nodes' own pace? What do clients' connections, the number of processes, and turns that begin together each change? What makes 12,000 requests a second take 18 cores?
 
 Six machines passed 130,000 requests a second each, twice the target's share. So **the question for thirty** is what they add: five times the clients' connections, hubs that write to 29 others, and checkouts that mostly leave their cell.
+
+## With aligned iterations and one limit on admissions
+**The questions for thirty machines:** does 2,000,000 a second pass at full length, three times and for five minutes, and does `5e352f38` on the same machines? What is the highest rate that passes? Do 630 nodes pass 250,000 a second in a flash sale? Do checkouts still collapse after a zone is cut off?
