@@ -83,7 +83,7 @@ The code and its comments use these beside those of [the glossary](../docs/gloss
 | debt | What a key has cost a caller lately. The more it is, the further back that key's requests queue. |
 | deduplication record | The remembered result of a take or a fold for some keys, which makes a repeat harmless. It is kept under the *operation id*: the tier and the partition of the workflow, and a number. |
 | delta | The facts of a key that are new since its rules last ran. Running a rule on those alone is *semi-naive evaluation*. |
-| epoch | The 6 ms in which a busy leader admits workflows once, and proposes one Raft entry. |
+| epoch | The 3 or 6 ms in which a busy leader admits workflows once, and proposes one Raft entry. |
 | erasure, purge | A request [*erases*](../docs/language.md#erase) a key to make it gone at once. A node's periodic *purge* takes what has been deleted out of its files. |
 | fact | The smallest piece of a lattice's value, such as one element of a set. Every lattice is compiled to one map CRDT, and a fact is an entry of that map. |
 | fence | The first phase of a seal: a message that freezes a key at a replica, and fetches its facts. |

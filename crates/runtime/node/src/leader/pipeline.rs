@@ -1,7 +1,7 @@
 //! When a leader may propose its next entry, given those that await their commit.
 //!
 //! No write waits for an earlier entry's commit while the window has room. The window is two pieces, and as much more as was
-//! committed in the last two round trips, or tenth of a second. So it doubles with each round trip until a link is full, and
+//! committed in the last two round trips, or 150 ms if longer. So it doubles with each round trip until a link is full, and
 //! heartbeats never wait behind it for much longer than that. See `journal/pipelined-log.md`.
 
 use std::collections::VecDeque;
