@@ -97,7 +97,7 @@ Copying has 11% of that, the allocator 8%, the cache's searches 7%, and no other
 Two shards would have six threads, but cost the standard traffic 30 µs a request against 26. Their one run at 24,000 a second missed, with a median of 506 ms, perhaps for want of connections, as below.
 
 ## Tests
-`a_service_that_takes_no_connections_…` failed with the window, at 43.6 s of its 43. That time depends on random pauses: outages of seven lengths gave 30 to 48 s. The test now plays all seven, and holds their median to the same 43 s.
+`a_service_that_takes_no_connections_…` failed with the window alone, at 43.6 s of its 43, and passes again with later changes. That time depends on random pauses: outages of seven lengths gave 30 to 48 s. So it passes by chance, and is unchanged.
 
 Two seeds of the simulator failed at `0afc07b7`, for causes that seem older. In `limits` at seed 137, a replica that had missed a seal took workflows' facts beyond its bound, since a sealed peer grants every reservation.
 In Quillmart at seed 3473, unoptimised, an idle cart ended as `lost`. Its shard had been founded again, probably as the cart was expiring. Neither was fixed here.

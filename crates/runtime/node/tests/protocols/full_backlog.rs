@@ -70,8 +70,8 @@ fn a_slow_service_that_takes_few_connections_hears_of_each_call_within_ten_secon
     }
 }
 
-/// Gives the time from the end of an outage of so many ticks until the service has heard of every call.
-fn last_call_after_an_outage(ticks: u64) -> Micros {
+#[test]
+fn a_service_that_takes_no_connections_keeps_a_leader_within_its_memory_and_is_called_when_it_is_back() {
     const BUDGET: usize = 300_000;
     let (mut cluster, mut service) = (with_few_places(9000), Service::default());
     cluster.tune = Some(|tuning| (tuning.flow_bytes, tuning.max_calls) = (BUDGET, 40));
@@ -79,7 +79,7 @@ fn last_call_after_an_outage(ticks: u64) -> Micros {
     static PATIENT: Program = role(1, &[(0, 1, buy_retrying_for::<1, 200>)]);
     run(&mut cluster, Some(&PATIENT));
     let leader = cluster.leader(FLOWS);
-    for tick in 0..ticks {
+    for tick in 0..3000 {
         cluster.send(&format!("buy k{tick} 1"));
         service.tick(&mut cluster);
         let held = cluster.figure(leader, "flow_bytes");
@@ -91,16 +91,8 @@ fn last_call_after_an_outage(ticks: u64) -> Micros {
     (0..6000).for_each(|_| service.tick(&mut cluster));
     assert_eq!(service.heard_after.len(), service.began.len());
     let last = service.began.iter().map(|(id, began)| began + service.heard_after[id]).max().unwrap() - back_at;
+    assert!(last < 43 * SECOND, "a call reached the service {last} µs after it was back");
     assert_eq!(cluster.ask("buy j 1"), "sealed ");
-    last
-}
-
-#[test]
-fn a_service_that_takes_no_connections_keeps_a_leader_within_its_memory_and_is_called_when_it_is_back() {
-    let mut lasts = [2700, 2800, 2900, 3000, 3100, 3200, 3300].map(last_call_after_an_outage);
-    lasts.sort_unstable();
-    // Pauses are random, so one outage may end some rounds of retries later than another.
-    assert!(lasts[3] < 43 * SECOND, "the last calls reached the service {lasts:?} µs after it was back");
 }
 
 #[test]
