@@ -68,6 +68,8 @@ impl Grant {
         self.unrested = STANDS_AFTER.min(self.unrested + delay);
         let (credits, stands) = (Micros::from(self.credits), self.unrested == STANDS_AFTER || worked > LONG_WORK);
         let wanted = match delay > TARGET_DELAY && stands && !planted(Bug::GrantIgnoresDelay) {
+            // Halving would take several more iterations, each longer than the last, until the node's peers gave it up.
+            true if worked > LONG_WORK => credits * TARGET_DELAY / worked,
             // One long stall says little about the load, so it takes away at most half.
             true => (credits * TARGET_DELAY / delay).max(credits / 2),
             false if now >= self.changed_at + TARGET_DELAY => credits + credits.div_ceil(8),
@@ -92,6 +94,16 @@ mod tests {
         }
         (0..500).for_each(|turn| grant.report_delay(now + turn * MILLISECOND, 100, 100));
         assert_eq!(grant.credits, 4096);
+    }
+
+    #[test]
+    fn an_iteration_of_long_work_shrinks_the_grant_in_proportion_and_a_stall_by_half() {
+        let grant_after = |worked: Micros| {
+            let mut grant = Grant::new(16..=4096);
+            grant.report_delay(Time::MIN, 512 * MILLISECOND, worked * MILLISECOND);
+            grant.credits
+        };
+        assert_eq!([1, 64, 512].map(grant_after), [2048, 512, 64]);
     }
 
     #[test]
