@@ -2,6 +2,8 @@
 
 | Patch | Applies to | What it is |
 | --- | --- | --- |
+| [admission-shared-window.patch](admission-shared-window.patch) | `398ac54f` | Events share their leader's window again, and [other variants](../one-admission-limit.md#two-slow-machines), by variables `K_…` |
+| [admission-variants.patch](admission-variants.patch) | `fa739292` | The first admission limit, with [each signal and weight that lost](../one-admission-limit.md#options), by variables `K_…` |
 | [epoch-switches.patch](epoch-switches.patch) | `49f1eb608` | Switches the rules of epochs [within a run](../epochs.md#what-each-rule-gained), and moves a node's code to huge pages |
 | [iteration-switches.patch](iteration-switches.patch) | `762670b4` | Sets the length and the alignment of [iterations](../aligned-iterations.md#options) from a file, and keeps each thread of the generator to a few gateways |
 | [long-value-digests.patch](long-value-digests.patch) | `1ce045d8` | The second reader of a long value sends a digest. [It gained 2%](../batches.md) on `big`, and is untested with cold keys and lag |
