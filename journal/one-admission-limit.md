@@ -83,6 +83,9 @@ The limit is as it was before the fix of 2902, and is the only change from 0.7.0
 So checkouts alone gain about a quarter, and more of the excess is refused where it was left in doubt. **The standard surge shows no gain, and the flash sale proves none:** with eight shards the old rule sees the hot one too.
 A later build had 89,000 workflows there once. That run and the old one of 110,000 both ended with calls being retried, so the stand-in provider may have been starved.
 
+**With the fix of 2902 and all other changes of this release, one pair of runs went the other way.** The disk was then so busy that neither build carried the calm load. Checkouts alone kept 1,700 a second, against 0.7.0's 4,800,
+and the standard surge kept 1,800 against 2,700, though with half as many attempts in doubt. It is not known whether the limit or the disk did that.
+
 In the test of ends at 1,600 a second, surges and slow networks that had lasted now ended (seeds 9, 16, 19 and 26), and a cut zone that had ended now lasted (seed 0). Stalls, elections and surges at 100 ms lasted in both, with a third to two thirds of the retries.
 
 ## What is left

@@ -6,7 +6,7 @@ The simulator's test with two slow machines found it, once [admission](../one-ad
 
 **Cause.** An iteration took away at most half of the grant, so that one stall would not. A slow replica that met a surge with a whole grant needed seven iterations to come down, and took in all that had come during each.
 
-**Fix.** An iteration with over 32 ms of CPU time is no stall, and shrinks the grant in proportion.
+**Fix.** An iteration with over 32 ms of CPU time is no stall, and shrinks the grant in proportion, in a tier whose steps may use eight times the grant. In other tiers that starved requests of several steps, in three seeds of `oddments` of five.
 
 **Test.** `workflows_keep_their_rate_beside_two_slow_machines_of_one_shard` failed without it. `an_iteration_of_long_work_shrinks_the_grant_in_proportion_and_a_stall_by_half` has the rule.
 

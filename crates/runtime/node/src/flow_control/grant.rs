@@ -68,8 +68,8 @@ impl Grant {
         self.unrested = STANDS_AFTER.min(self.unrested + delay);
         let (credits, stands) = (Micros::from(self.credits), self.unrested == STANDS_AFTER || worked > LONG_WORK);
         let wanted = match delay > TARGET_DELAY && stands && !planted(Bug::GrantIgnoresDelay) {
-            // Halving would take several more iterations, each longer than the last, until the node's peers gave it up.
-            true if worked > LONG_WORK => credits * TARGET_DELAY / worked,
+            // Steps feel none of the first three halvings. Each iteration would be longer than the last, until groups lost leaders.
+            true if self.puts_steps_first && worked > LONG_WORK => credits * TARGET_DELAY / worked,
             // One long stall says little about the load, so it takes away at most half.
             true => (credits * TARGET_DELAY / delay).max(credits / 2),
             false if now >= self.changed_at + TARGET_DELAY => credits + credits.div_ceil(8),
@@ -100,6 +100,7 @@ mod tests {
     fn an_iteration_of_long_work_shrinks_the_grant_in_proportion_and_a_stall_by_half() {
         let grant_after = |worked: Micros| {
             let mut grant = Grant::new(16..=4096);
+            grant.put_steps_first();
             grant.report_delay(Time::MIN, 512 * MILLISECOND, worked * MILLISECOND);
             grant.credits
         };
