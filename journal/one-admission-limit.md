@@ -85,6 +85,7 @@ A later build had 89,000 workflows there once. That run and the old one of 110,0
 
 **With the fix of 2902 and all other changes of this release, one pair of runs went the other way.** The disk was then so busy that neither build carried the calm load. Checkouts alone kept 1,700 a second, against 0.7.0's 4,800,
 and the standard surge kept 1,800 against 2,700, though with half as many attempts in doubt. It is not known whether the limit or the disk did that.
+In a later turn of checkouts alone, also busy, that build kept 8,300 and 7,100, and 0.7.0 5,400. No build had stopped refusing 7 s after that surge, and ours then refused over three times as many.
 
 In the test of ends at 1,600 a second, surges and slow networks that had lasted now ended (seeds 9, 16, 19 and 26), and a cut zone that had ended now lasted (seed 0). Stalls, elections and surges at 100 ms lasted in both, with a third to two thirds of the retries.
 
