@@ -29,7 +29,7 @@ const LONGEST_HOLD: Micros = 16 * SHORTEST_HOLD;
 const HASTE: Micros = 16;
 /// A replica whose [load](Pace::load) is below the first has time for another group, and any other is short of time. From the
 /// second it can hardly carry those that it has.
-const HAS_TIME_BELOW: u8 = 60;
+const HAS_TIME_BELOW: u8 = 50;
 const FULL_FROM: u8 = 85;
 
 #[derive(Default)]

@@ -73,11 +73,8 @@ impl Slowness {
         self.is_slow && self.debt < RECOVERY - SLOW_AFTER
     }
 
-    /// Has a disk that is recovering count as slow no longer, since its replica's peers need it.
-    pub fn cut_recovery_short(&mut self) {
-        if self.is_recovering() {
-            (self.is_slow, self.debt) = (false, 0);
-        }
+    pub fn end_recovery(&mut self) {
+        (self.is_slow, self.debt) = (false, 0);
     }
 }
 
