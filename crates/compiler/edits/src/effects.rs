@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Clause, End, Flow, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
+use becalm_ir::{Clause, End, Expr, Flow, Lattice, Merge, Op, PathPart, Program, Span, StateKind, Step, StepId, Type};
 
 use crate::bytes::Scope;
+use crate::derived::Derived;
 use crate::identities::kind_of_identity;
 use crate::knowledge::excludes_zero;
 use crate::meaning::{Facts, Meanings, node, text};
@@ -31,8 +32,10 @@ pub struct Effect {
     pub is_counted: bool,
     /// The `once` that it follows.
     pub once: Option<StepId>,
-    /// Only an increment has these.
+    /// Only a merge has these.
     pub parts: Option<Parts>,
+    /// The digest of a merge's value.
+    pub value: u64,
     /// The number of its type of identity, if its state has several.
     pub kind: Option<i64>,
     pub way: Way,
@@ -127,7 +130,7 @@ impl Effect {
         let level = (!is_counted && !is_into_set(program, merge)).then(|| Level::of(merge, facts, false));
         let digest = if level.is_some() { node("", [target, facts.place()]) } else { digest };
         let state = Some(text(program.first_name_of_state(merge.state)));
-        Effect { target, state, digest, level, is_counted, kind: kind_of_identity(merge), ..self }
+        Effect { target, state, digest, level, is_counted, value: facts.value, kind: kind_of_identity(merge), ..self }
     }
 
     /// Whether the two store the same bytes, or raise the same place, when both are made.
@@ -151,12 +154,13 @@ impl Effects {
     /// Adds the merges that the rules of `program` make because of those of this `version`.
     pub fn follow_rules(&mut self, version: &Program, program: &Program, meanings: &mut Meanings) {
         for (index, (merge, facts)) in self.facts.iter().enumerate() {
-            let all = derived::by_rules(program, meanings, (version, merge), facts, &self.parts);
+            let parts = self.merges[index].parts.as_ref().expect("a merge has parts");
+            let all = derived::by_rules(program, meanings, (version, merge), (facts, parts), &self.parts);
             if let Some(level) = &mut self.merges[index].level {
                 *level = Level::of(merge, facts, !all.is_empty());
             }
-            for (merge, derived, rules) in all {
-                let source = Effect { rules, ..self.merges[index].clone() };
+            for Derived { merge, facts: derived, parts, rules } in all {
+                let source = Effect { rules, parts: Some(parts), ..self.merges[index].clone() };
                 let below = source.level;
                 let digest = if below.is_some() { derived.fact } else { derived.digest };
                 let mut effect = source.of_merge(program, merge, &derived, digest);
@@ -204,6 +208,7 @@ pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings)
             is_counted: true,
             once: once.map(|it| it.id),
             parts: None,
+            value: 0,
             kind: None,
             way: way(step, steps, meanings),
             span,
@@ -231,7 +236,7 @@ pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings)
                 _ => None,
             })),
             Op::Merge(merge) => {
-                let parts = Parts::of(program, &scope, merge, once.map(|it| &it.op), meanings);
+                let parts = Some(Parts::of(program, &scope, merge, once.map(|it| &it.op), meanings));
                 let facts = meanings.merges[&step.id].clone();
                 effects.merges.push(Effect { parts, ..effect.of_merge(program, merge, &facts, digest) });
                 effects.facts.push((merge.clone(), facts));
@@ -298,7 +303,7 @@ fn way(effect: &Step, steps: &Steps, meanings: &Meanings) -> Way {
 
 fn forks(steps: &Steps, meanings: &Meanings) -> BTreeMap<u64, u64> {
     let with_arms = steps.iter().rev().filter(|it| !it.0.arms.is_empty());
-    with_arms.map(|it| (meanings.steps[&it.0.id], way_out(it, meanings))).collect()
+    with_arms.map(|it| (meanings.test_of(it.0).0, way_out(it, meanings))).collect()
 }
 
 /// The steps on the way that can turn an event aside. A wait counts only before a `once`, whose stored answer it can withhold.
@@ -315,7 +320,9 @@ fn turns(steps: &Steps, counts_waits: bool, meanings: &Meanings) -> Guards {
 }
 
 fn way_out(&(step, arm): &(&Step, Option<usize>), meanings: &Meanings) -> u64 {
-    node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]])
+    let (test, is_negated) = meanings.test_of(step);
+    let arm = if is_negated { arm.xor(Some(0)) } else { arm };
+    node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [test])
 }
 
 /// The runtime errors that can end an event in these steps, from the `first` on.
@@ -333,6 +340,11 @@ fn risks(steps: &Steps, first: usize, meanings: &Meanings) -> Guards {
 pub fn target_of(program: &Program, merge: &Merge) -> u64 {
     let part = |it: &PathPart| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") };
     node(program.first_name_of_state(merge.state), merge.path.iter().map(part))
+}
+
+/// What tells a merge's fact from the others at its place: the identity of an increment, or the element of a set.
+pub fn identity_of<'m>(program: &Program, merge: &'m Merge) -> Option<&'m Expr> {
+    merge.identity.as_ref().or(is_into_set(program, merge).then_some(&merge.value))
 }
 
 pub fn is_into_set(program: &Program, merge: &Merge) -> bool {

@@ -13,9 +13,11 @@
 mod bytes;
 mod changes;
 mod clauses;
+mod counted;
 mod derived;
 mod effects;
 mod expiry;
+mod forms;
 mod identities;
 mod inheritance;
 mod inlining;

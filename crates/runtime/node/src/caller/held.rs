@@ -30,6 +30,15 @@ impl Work {
         self
     }
 
+    /// Has the replicas refuse this merge once their shard is resumed. It then gives `HoldLost`.
+    pub fn only_while_held(mut self) -> Work {
+        for sub_request in &mut self.sub_requests {
+            let Exchange::Quorum(quorum) = &mut sub_request.exchange else { unreachable!("a merge asks quorums") };
+            quorum.only_while_held = true;
+        }
+        self
+    }
+
     /// If this is a `once` at a held shard, the work that only asks for its answer. No copy of that can start a workflow,
     /// however late it comes, so the request can still be refused afterwards.
     pub fn as_inquiry(&self, env: &Env, caller: &Caller) -> Option<Work> {
@@ -129,7 +138,11 @@ impl Caller {
         }
     }
 
-    pub fn has_met_a_hold(&mut self, rpc: RpcId) -> bool {
-        self.rpcs.get(rpc).is_some_and(|rpc| rpc.has_met_a_hold)
+    /// Whether a held shard has kept the RPC waiting since this was last asked. A shard counts as held until it says otherwise.
+    pub fn has_met_a_hold(&mut self, env: &Env, rpc: RpcId) -> bool {
+        let Some(rpc) = self.rpcs.get(rpc).filter(|it| it.has_met_a_hold) else { return false };
+        let mut unfinished = rpc.work.sub_requests.iter().filter(|it| !matches!(it.exchange, Exchange::Done(_)));
+        rpc.has_met_a_hold = unfinished.any(|it| self.peers.is_held(env, it.target.0));
+        true
     }
 }
