@@ -19,7 +19,7 @@ What it does not show:
 - A hot key. With 40% of the requests at one, a run did not end in 250 s of a busy machine, and we removed the option.
 
 ## The rule
-Each heartbeat has its sender's *load*: the share of the last quarter of a second for which the loop was busy, or waited for a core. Below 60% a replica has time. From 85% it is full.
+Each heartbeat has its sender's *load*: the share of the last quarter of a second for which the loop was busy, or waited for a core. Below 50% a replica has time. From 85% it is full.
 
 1. A replica that lags gives its work away at once only if a peer has time. Otherwise it must have been accused for 2.5 s, and work under two thirds as much as its least busy peer. One that does as much as they do is carrying its share.
 2. A slow disk's groups go only to a peer that has time, unless a sync takes 500 ms or a backlog lasts.
@@ -31,7 +31,7 @@ Each heartbeat has its sender's *load*: the share of the last quarter of a secon
 It deletes the latch `has_time`, which stayed true at any load until the grant had fallen to a quarter, and with it the verdict's use of the grant. It adds no timer. The load replaces that detector.
 
 ## Each part by itself
-These are clients' retries in one run each, at round trips of 0 and 10 ms. A star means that the trouble outlasted the test. Any change of timing moves the rate by up to a tenth.
+These are clients' retries in one run each, at round trips of 0 and 10 ms. A star means that the trouble outlasted the test. Any change of timing moves the rate by up to a tenth. In the last row a replica had time below 60%, and in the others it was short of it from 75%.
 
 | Build | Stutter, `bundles` | Stutter, `quillmart` | Slow disk, `bundles` | Slow disk, `quillmart` |
 | --- | --- | --- | --- | --- |
@@ -44,8 +44,17 @@ These are clients' retries in one run each, at round trips of 0 and 10 ms. A sta
 So for a brief trouble under load, no verdict is best, and the rule now reaches none. The verdict stays for peers that have time, and for troubles that last: see [lag.md](lag.md). We did not measure those again, beyond their scripted tests.
 
 Of 60 cases, the trouble lasted in 37 with 0.7.0, and in 23 with these rules. In all of those the replicas lead one group each: see [2920](bugs/2920-backlog-outlasts-its-cause.md).
+With the pipelined log and the admission limit too, it lasts in 9 of the 30 cases of `bundles`, where it did in 19 with 0.7.0 and in 15 with these rules alone.
 
-REAL
+## On real processes
+This is the script of 2775, on three machines of two cores. At 24,000 and 34,000 requests a second, either build's peer had time, and carried two groups. These are all the runs at 56,000, beside other work on the same computer.
+
+| Build | Groups led, every 4 s | A checkout's p99: before; from 8 s after | Attempts refused in 12 s |
+| --- | --- | --- | --- |
+| 0.7.0 | 0:2:1 throughout | 150 ms; no answer | 763,369 |
+| These rules, with time below 60% | 0:2:1, and then 1:1:1 | 109 ms; 12 s | 268,852 |
+| With time below 50%, the pipelined log and the admission limit | 1:1:1 throughout | 102 ms; 304 ms | 7,820 |
+| The same | 1:1:1 throughout | 2.6 s, so the load was not carried even at first; no answer | 295,023 |
 
 ## Rows stay rows
 An election or a lost link handed over every row, although no resend for such news can match one. A queued row was also handed over only to be refused or cancelled. Both are gone.
@@ -61,10 +70,10 @@ Joining a caller's takes of one key attacks the same 90% directly.
 ## Wrong guesses
 - **That it is enough to give the group back soon.** A move there and back overloads the peer for 3 s, which is worse than the stutter.
 - **That a leader with a slow disk must go.** With syncs of 200 ms it cost 131 retries where it stayed, and 32,516 where it went for a few seconds.
-- That a peer is short of time from 75%. Loads hovered there, and fell below it because of the fault itself, so the group moved after all.
+- That a peer is short of time from 75%. Loads hovered there, and fell below it because of the fault itself, so the group moved after all. With 60% the same happened on real processes.
 - That only a fit peer may take work. A leader with syncs of 1.1 s must still give way to peers with 60 ms.
 - To count the 2.5 s from when a replica is behind. Among busy peers that alone can take 1.7 s.
 
 ## What is left
 - A stall of a leader's network of over about 330 ms is taken for its death, once in 30 s, and costs an election. That is [quick failover](failover.md). No stall of up to 500 ms spares a replica, in a scripted test.
-- The false verdicts of 30 machines were not reproduced. Rule 1 removes them only where the peers were 60% busy.
+- The false verdicts of 30 machines were not reproduced. Rule 1 removes them only where the peers were half busy.

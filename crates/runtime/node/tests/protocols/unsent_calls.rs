@@ -183,8 +183,8 @@ fn calls_are_not_held_back_for_a_successor_that_has_gone() {
     assert!(cluster.now < began + 2 * SECOND, "{} µs", cluster.now - began);
 }
 
-#[test]
-fn a_fit_leader_keeps_its_group_and_makes_new_calls_while_an_attempt_hangs() {
+/// The first replica has just come back, and twenty attempts of those that lead in its place hang.
+fn with_hanging_attempts() -> Cluster {
     let mut cluster = Cluster::with_groups(3);
     (0..30).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
     cluster.wait(5 * SECOND);
@@ -194,6 +194,12 @@ fn a_fit_leader_keeps_its_group_and_makes_new_calls_while_an_attempt_hangs() {
     (0..20).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
     cluster.run_until(|it| it.hanging.len() == 20);
     cluster.start(FLOWS[0]);
+    cluster
+}
+
+#[test]
+fn a_fit_leader_keeps_its_group_and_makes_new_calls_while_an_attempt_hangs() {
+    let mut cluster = with_hanging_attempts();
     cluster.wait(12 * SECOND);
     assert!(cluster.calls.len() == 20 && !cluster.status(FLOWS[0]).leader);
     let began = cluster.now;
@@ -207,15 +213,7 @@ fn a_fit_leader_keeps_its_group_and_makes_new_calls_while_an_attempt_hangs() {
 #[test]
 fn a_fit_leader_that_is_short_of_time_returns_its_group_although_an_attempt_hangs() {
     for (busy, is_returned) in [(&FLOWS[1..], true), (&FLOWS[..], false)] {
-        let mut cluster = Cluster::with_groups(3);
-        (0..30).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
-        cluster.wait(5 * SECOND);
-        cluster.kill(FLOWS[0]);
-        cluster.wait(5 * SECOND);
-        (cluster.stuck, cluster.hangs) = (Some("k"), true);
-        (0..20).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
-        cluster.run_until(|it| it.hanging.len() == 20);
-        cluster.start(FLOWS[0]);
+        let mut cluster = with_hanging_attempts();
         crate::failover::wait_with_busy(&mut cluster, busy, 6 * SECOND);
         assert_eq!(cluster.status(FLOWS[0]).leader, is_returned, "{busy:?} are busy");
     }
