@@ -75,7 +75,7 @@ fn the_examples_are_formatted() {
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
 const LAYERS: &str = "fatal prefetch bytes sim_hooks value_order facts stored api lineage eras last_seen clocks epochs flow_control calls wire lag lifespans outbox env migrate assembly \
-    storage incarnation caller crdt consensus leader recut gateway storage_node node";
+    storage incarnation caller crdt consensus leader recut gateway storage_node node pacing";
 
 #[test]
 fn imports_in_the_runtime_point_down() {
