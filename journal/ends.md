@@ -55,6 +55,10 @@ This is the script of 2775, on three machines of two cores. At 24,000 and 34,000
 | These rules, with time below 60% | 0:2:1, and then 1:1:1 | 109 ms; 12 s | 268,852 |
 | With time below 50%, the pipelined log and the admission limit | 1:1:1 throughout | 102 ms; 304 ms | 7,820 |
 | The same | 1:1:1 throughout | 2.6 s, so the load was not carried even at first; no answer | 295,023 |
+| The same | 1:1:1 throughout | 165 ms; 164 ms | 0 |
+| 0.7.0, just after that | 0:2:1 throughout | 90 ms; no answer | 673,719 |
+
+We also tried a stutter that lasts, of 10 ms in every 20, at 44,000 a second. Neither build carried that load even before it: the p99 was 507 ms with 0.7.0, and there was no answer with the new build, in which no group moved. So it says nothing of the rule, and that cost is not measured.
 
 ## Rows stay rows
 An election or a lost link handed over every row, although no resend for such news can match one. A queued row was also handed over only to be refused or cancelled. Both are gone.
