@@ -155,6 +155,22 @@ fn a_key_whose_fence_was_forgotten_opens_at_its_release_and_then_needs_no_audit(
 }
 
 #[test]
+fn a_mark_on_a_locked_key_leaves_its_fence_for_the_commit() {
+    for restarts in [false, true] {
+        let cluster = &mut cluster_of(&scripts::ROLES);
+        cluster.stuck = Some("");
+        assert_eq!(["add k a", "run k 1 scC"].map(|it| cluster.ask(it)), ["Done", "504"]);
+        crate::reconciling::recover_and_hold(cluster, &[SETS, FLOWS]);
+        assert_eq!(crate::reconciling::mark_sealed(cluster, "k"), Finding::Done);
+        SETS.into_iter().filter(|_| restarts).for_each(|node| cluster.start(node));
+        cluster.wait(2 * SECOND);
+        cluster.ask("read k");
+        cluster.wait(10 * SECOND);
+        assert_ne!(cluster.ask("read k"), "500", "the key has a seal with no note");
+    }
+}
+
+#[test]
 fn a_key_that_is_asked_about_during_the_audit_waits_for_its_lock() {
     let cluster = &mut cluster_of(&scripts::ROLES);
     cluster.cut_off.insert(SURVIVOR);

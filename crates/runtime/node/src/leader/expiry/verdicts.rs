@@ -8,7 +8,7 @@ use crate::crdt::{verdict_of_fence, verdict_of_seal};
 use crate::leader::Context;
 use crate::leader::scheduler::stored_lock;
 use crate::leader::workflow::was_sealed;
-use crate::storage::key::{Hashes, Space, in_space, split};
+use crate::storage::key::{Hashes, Space, in_space, partition_of, split};
 use crate::stored::{Marker, Name};
 use crate::wire::{LeaderRequest, ListedLock};
 use crate::{Bytes, Outcome};
@@ -45,6 +45,7 @@ impl Context<'_> {
         hashes: Hashes,
         with_seals: bool,
         other_locks: impl Fn(&Hashes) -> Vec<ListedLock>,
+        is_locked: impl Fn(&ListedLock) -> bool,
     ) -> Outcome {
         let is_wanted = |key: &[u8], _, value: &[u8]| match split(Space::Group, key) {
             _ if value.is_empty() => false,
@@ -65,8 +66,14 @@ impl Context<'_> {
         for key in found {
             match split(Space::Group, &key) {
                 // The key may be of another partition than the workflow that sealed it.
-                Some((table, [Name::SEALED, name @ ..])) => verdicts
-                    .extend(try_decode(name).map(|it| verdict_of_seal(self.disk, &self.disk.keys.lattice(table, it)))),
+                Some((table, [Name::SEALED, name @ ..])) => {
+                    match try_decode(name).map(|own| ListedLock { home: partition_of(&key), table, key: own }) {
+                        // The replica learns of an operator's mark once the lock has gone.
+                        Some(lock) if is_locked(&lock) => locks.push(lock),
+                        Some(it) => verdicts.push(verdict_of_seal(self.disk, &self.disk.keys.lattice(table, &it.key))),
+                        None => {}
+                    }
+                }
                 Some((_, [Name::LOCK, ..])) => locks.extend(stored_lock(&key)),
                 _ => {
                     let marker: Marker = decode(&self.disk.cache.get_uncached(&key));

@@ -19,22 +19,23 @@ impl Scheduler {
     pub fn answer_audit(&self, cx: &Context, request: LeaderRequest) -> Outcome {
         match request {
             LeaderRequest::ListVerdicts { hashes, with_seals } => {
-                cx.list_verdicts(hashes, with_seals, |page| self.locks_not_in_the_store(cx, page))
+                let is_locked = |it: &ListedLock| self.shared.lock(cx, it.home, &(it.table, it.key.clone())).is_some();
+                cx.list_verdicts(hashes, with_seals, |page| self.locks_not_in_the_store(cx, page), is_locked)
             }
             LeaderRequest::AuditLock { home, table, key } => self.audit_lock(cx, home, table, key),
             LeaderRequest::AuditKey { table, ref key } => match (key.clone(), cx.answer_audit(request)) {
-                (key, Outcome::Done) => self.audit_lock(cx, cx.disk.keys.partition(&key), table, key),
+                (key, Outcome::Done | Outcome::Sealed) => self.audit_lock(cx, cx.disk.keys.partition(&key), table, key),
                 (_, verdict) => verdict,
             },
             _ => cx.answer_audit(request),
         }
     }
 
-    /// A commit is remembered in the entry that lets go of its lock.
+    /// An operator may have marked the key as sealed, but the workflow that has its lock may yet commit its own seal.
     fn audit_lock(&self, cx: &Context, home: Partition, table: TableId, key: Bytes) -> Outcome {
         match was_sealed(cx, home, table, &key) {
+            _ if self.shared.lock(cx, home, &(table, key)).is_some() => Outcome::Busy,
             true => Outcome::Sealed,
-            false if self.shared.lock(cx, home, &(table, key)).is_some() => Outcome::Busy,
             false => Outcome::Done,
         }
     }
