@@ -15,7 +15,7 @@
 ## A 2xx that is a refusal
 **Seen,** by reading. Some services say `200 {"ok": false}` before they look a key up, and a program that released its holds on that hid an earlier charge in the same way.
 
-**Fix.** A 2xx must say `when in doubt` too if it has an arm, or if a test of its body chooses between going on and a `release` or an `error`. A `GET` changes nothing, and is exempt. Quillmart's `paid` is neither, and its `unfinished` had the mark.
+**Fix.** A 2xx must say `when in doubt` too if it has an arm, or if a test of its body leads to a `release` or an `error`: anywhere in its arm, or on its main line. The first form demanded that just one side give up and commit nothing, and an independent test got four programs past that. A `GET` changes nothing, and is exempt. Quillmart's `paid` is neither, and its `unfinished` had the mark.
 
 **Test.** `a_success_that_the_program_takes_for_a_refusal_needs_a_word_on_doubt`.
 

@@ -24,8 +24,8 @@ fn needs_a_mark(service: &Service, answer: &Answer, is_a_refusal: bool) -> bool 
         && (!(200..300).contains(&answer.status) || is_a_refusal || answer.is_later && has_a_wary_namesake())
 }
 
-/// Finds the answers that a program may take for refusals: those that have an arm, and those whose body is tested to choose
-/// between going on and giving up.
+/// Finds the answers that a program may take for refusals: those that have an arm, and those whose body is tested on the
+/// way to giving up.
 struct Uses<'a> {
     program: &'a Program,
     /// The services from whose first answers each variable is computed.
@@ -42,16 +42,17 @@ impl<'a> Uses<'a> {
             for arm in &step.arms {
                 if let (&Op::Call { service, .. }, Outcome::Answer(name)) = (&step.op, &arm.outcome) {
                     self.as_refusals.insert((service, name));
-                } else if is_a_test
-                    && gives_up(&arm.flow.steps, &arm.flow.end) != gives_up(&flow.steps[position..], &flow.end)
-                {
+                } else if is_a_test && (may_give_up(&arm.flow) || gives_up(&flow.steps[position..], &flow.end)) {
                     self.as_refusals.extend(sources.iter().map(|&id| (id, &self.program.services[id].answers[0].name)));
                 }
                 self.flow(&arm.flow);
             }
             match step.op {
                 Op::Call { service, name, .. } => _ = self.sources.insert(name, [service].into()),
-                Op::Let { name, .. } | Op::Narrow { pattern: Pattern::Variant(_, Some(name)), .. } => {
+                Op::Let { name, .. }
+                | Op::Fold { after: name, .. }
+                | Op::Read { name, .. }
+                | Op::Narrow { pattern: Pattern::Variant(_, Some(name)), .. } => {
                     self.sources.insert(name, sources);
                 }
                 _ => {}
@@ -60,12 +61,16 @@ impl<'a> Uses<'a> {
     }
 }
 
-/// Whether a main line commits nothing, and releases a hold or gives an `error`.
+fn may_give_up(flow: &Flow) -> bool {
+    gives_up(&flow.steps, &flow.end) || flow.steps.iter().flat_map(|it| &it.arms).any(|arm| may_give_up(&arm.flow))
+}
+
+/// Whether a main line releases a hold or gives an `error`.
 fn gives_up(steps: &[Step], end: &End) -> bool {
     let is_an_error = |end: &End| matches!(end, End::Error { .. });
     let refuses =
         |it: &Step| matches!(it.op, Op::Release { .. }) || matches!(&it.op, Op::Early(end) if is_an_error(end));
-    !steps.iter().any(|it| matches!(it.op, Op::Commit { .. })) && (is_an_error(end) || steps.iter().any(refuses))
+    is_an_error(end) || steps.iter().any(refuses)
 }
 
 fn unmarked_refusal(answer: &Answer) -> Diagnostic {

@@ -31,7 +31,7 @@ fn a_success_that_the_program_takes_for_a_refusal_needs_a_word_on_doubt() {
     let is_rejected = |method: &str, answers: &str, steps: &str| {
         let (program, checked) = check(&format!(
             r#"service charge() = {method} "https://pay.example/" {{ retry for 1 hours answer 200 paid: {{ ok: Bool }} {answers} }}
-            role Till by id: Text, replicas 3  state seats at Till: Bounded
+            role Till by id: Text, replicas 3  state seats at Till: Bounded  state last at Till: Ordered<Bool> = false
             request buy(id: Text) = POST "/{{id}}"
             buy |> once id at Till[id] |> {steps}"#
         ));
@@ -45,6 +45,10 @@ fn a_success_that_the_program_takes_for_a_refusal_needs_a_word_on_doubt() {
         ("answer 202 busy: {}", "call charge() as it else busy => reply 0\n |> reply 1".into()),
         ("", format!("call charge() as it |> if not it.ok => {NO}\n |> reply 1")),
         ("", format!("call charge() as it |> let ok = it.ok |> if ok => reply 1\n |> {NO}")),
+        ("", format!("{with_a_seat} |> if not it.ok => commit seat |> {NO}\n |> commit seat |> reply 1")),
+        ("", format!("{with_a_seat} |> if not it.ok => release seat |> {NO}\n |> release seat |> reply 1")),
+        ("", format!("call charge() as it |> if not it.ok => {NO}\n |> if id == \"\" => reply 1\n |> {NO}")),
+        ("", format!("call charge() as it |> fold last[id] from before to ok = it.ok |> if not ok => {NO}\n |> reply 1")),
         ("", format!("{with_a_seat} |> if not it.ok => release seat |> reply 0\n |> commit seat |> reply 1")),
     ] {
         assert!(is_rejected("POST", other, &steps), "{steps}");
