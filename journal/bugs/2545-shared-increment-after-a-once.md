@@ -18,10 +18,10 @@
 **Cause.** Only a request's own increment had its parts worked out, so one that a rule derived passed for that of one workflow.
 
 **Fix.** `parts.rs` follows the parts of the `once` into an element or a map's key, and from there through each rule. A derived increment is shared unless it has them all, and nothing but that `once` feeds its rule.
-An element is itself treated as an increment if the old version counts or adds up its state anywhere (`counted.rs`). Any other element changes as freely as before.
+An element is itself treated as an increment if a version counts or adds up its state anywhere (`counted.rs`). Any other element changes as freely as before.
 
 **Test.** `an_element_that_several_workflows_make_and_a_rule_counts_does_not_change`, which was expected to fail, and `an_element_that_several_workflows_make_changes_freely_only_if_no_request_counts_it`.
 
 **Cost.** If two requests feed one rule, a change to either's element that reaches a counter needs consent, even if their elements differ.
 
-**Choice.** Only the old version's `count`s matter. Otherwise a new read would need consent for an edit that served long ago. A new rule does matter, since what it derives is stored.
+**Choice.** A new `count` matters only against the version that is served, or a new read would need consent for an edit that served long ago. The first form left it out there too, which an independent test found. A new rule does matter, since what it derives is stored.

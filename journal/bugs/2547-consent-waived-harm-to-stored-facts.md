@@ -25,3 +25,5 @@ Older tests had used such edits as ones that consent waives. Eight now change an
 **Cost.** `10 * id + 1` cannot become `10 * id + 3`, though the two never meet. To allow that needs congruences in the automaton of bytes, and its way out is a new state.
 
 **Wrong guess.** That refusing the second would shut every rule out of a counter whose amount has ever changed. It need not, if the merge keeps its identity and the rule has another amount.
+
+An independent test got five more past the first `forms.rs`: operands that change places, an added arm that has arithmetic, a text whose letters change while its bytes can meet the old ones, and two through other built-in functions. Forms now go through every function, and each pair of parts is compared if its own bytes can meet.

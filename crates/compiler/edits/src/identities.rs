@@ -8,7 +8,7 @@ use becalm_syntax::Diagnostic;
 
 use crate::bytes::{Bytes, Scope};
 use crate::effects::{identity_of, target_of};
-use crate::forms::{form, is_renumbered};
+use crate::forms::{Forms, form, names_in};
 use crate::inheritance::{Owner, can_meet, is_taken_over};
 use crate::inlining::inlined;
 use crate::requests::same_route;
@@ -208,7 +208,9 @@ impl<'a> Identity<'a> {
 
     /// Whether this can give one thing the value that the `old` one gave to another, by its constants or its arithmetic.
     pub fn renumbers(&self, old: &Identity) -> bool {
-        self.can_equal(old) && is_renumbered(&old.inlined, &self.inlined)
+        let scopes = [old, self].map(|it| it.declared.map(Scope::of).unwrap_or_default());
+        let forms = Forms { programs: [old.program, self.program], scopes };
+        self.can_equal(old) && forms.is_renumbered(&old.inlined, &self.inlined)
     }
 
     /// Whether the two can name the same things, whatever numbers their types have.
@@ -250,15 +252,6 @@ impl<'a> Identity<'a> {
     fn has_type_of(&self, other: &Identity, has_names: bool) -> bool {
         let types = Types { programs: [self.program, other.program], has_names, alike: Vec::new() };
         { types }.are_alike(&self.written.ty, &other.written.ty)
-    }
-}
-
-/// The last name of each variable or field that an expression uses, as `id` is of both `id` and `event.id`.
-fn names_in<'p>(program: &'p Program, expr: &'p Expr) -> Vec<&'p str> {
-    match &expr.kind {
-        ExprKind::Var(id) => vec![&program.variables[*id].name],
-        ExprKind::Field(record, index) if let Type::Record(fields) = &record.ty => vec![&fields[*index].0],
-        _ => expr.children().into_iter().flat_map(|it| names_in(program, it)).collect(),
     }
 }
 

@@ -23,7 +23,7 @@ const COUNTED_TWICE: &str = "a repeat of this request could be counted twice";
 pub struct Versions<'a> {
     programs: [&'a Program; 2],
     identities: [Vec<Identity<'a>>; 2],
-    /// The states whose elements the old version counts.
+    /// The states whose elements are counted.
     counted_states: BTreeSet<u64>,
     /// Each state that any request or rule looks at.
     states_in_use: [BTreeSet<u64>; 2],
@@ -43,6 +43,13 @@ impl<'a> Versions<'a> {
         let programs = [old, new];
         let (identities, states_in_use) = (programs.map(identities_and_elements), programs.map(states_in_use));
         Versions { programs, identities, counted_states: counted_states(old), states_in_use }
+    }
+
+    /// Takes it that the old version is the one that is served, so that an element which only the new one counts matters too.
+    /// Otherwise a new read would need consent for an edit that has served.
+    pub fn with_new_counts(mut self) -> Versions<'a> {
+        self.counted_states.extend(counted_states(self.programs[1]));
+        self
     }
 
     /// That of an increment or an element, and the side that has it: 0 for the old version, and 1 for the new. The rules that run

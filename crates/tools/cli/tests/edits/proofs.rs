@@ -261,6 +261,11 @@ fn an_element_that_several_workflows_make_changes_freely_only_if_no_request_coun
         assert_eq!(said("once id, attempt").contains("second element"), is_counted, "{steps}");
         assert_eq!(said("once id"), "", "{steps}");
     }
+    let list =
+        "«¦request list(fund: Text) = GET \"/list\"\nlist |> read gifts[fund] as all |> reply so far count(all)»";
+    let steps =
+        edited(ONCE, ("once id", "once id, attempt")) + " |> merge { id, cents: «¦2 * »cents } into gifts[fund]";
+    assert!(said(", attempt: Int", &steps, &format!("{GIFTS}{list}")).contains("second element"));
 }
 
 #[test]
