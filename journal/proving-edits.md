@@ -53,6 +53,7 @@ The oracle compares two workflows only within one counter, and not across an edi
 
 After the second fixes of 2544, 2545 and 2547, 9,000 fresh seeds, 3,000 from each of 2,000,000, 2,100,000 and 2,200,000, had 79,874 edits judged, 22,316 accepted with no option and 7,956 with consent. None counted twice or lost a fact.
 The oracle objected to one, at seed 2202651: the old version merged a `false` into a flag and then always gave 409, and the new one merged `true` and replied. That is a test after all effects, which is allowed, but the oracle sees no effect in a `false`.
+The last code had 4,000 more, from 2,300,000 and 2,400,000: 34,863 judged, 10,038 accepted with no option and 3,349 with consent. The oracle objected at seed 2301256, where both versions divide by zero, one after a merge (500) and one with none before it (422). Both of these are open.
 
 ## Wrong guesses
 - That different types seldom share bytes. `("\x07", -256)` as a text and a number is also `(-256, "\x07")`, and `none` is `""`. We thought of allowing what takes a control character, but ids come from clients, and the refusal has a way out.

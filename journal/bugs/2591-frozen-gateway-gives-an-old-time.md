@@ -35,6 +35,8 @@ If two clocks then differ and the third is away, the time is refused only for th
 
 **Cost.** Two more hops and no sync for a `once` with a parameter `from now`, by the simulator's count. One round serves a batch. If a clock leaps while another replica is away, such requests get 504 at that shard for a minute.
 
+**Wrong guess.** That the clock which differs from the time is a peer's. If a follower was frozen with the gateway, it is the leader's own. An independent test showed that, and `a_gateway_that_was_frozen_with_a_follower_…` does now.
+
 **Not chosen.** Judging the time once the admission is committed would need no round, since the acknowledgement has a fresh reading. But that entry may hold the answer or a first effect, which cannot be taken back.
 
 ## Still open

@@ -48,7 +48,10 @@ fn a_success_that_the_program_takes_for_a_refusal_needs_a_word_on_doubt() {
         ("", format!("{with_a_seat} |> if not it.ok => commit seat |> {NO}\n |> commit seat |> reply 1")),
         ("", format!("{with_a_seat} |> if not it.ok => release seat |> {NO}\n |> release seat |> reply 1")),
         ("", format!("call charge() as it |> if not it.ok => {NO}\n |> if id == \"\" => reply 1\n |> {NO}")),
-        ("", format!("call charge() as it |> fold last[id] from before to ok = it.ok |> if not ok => {NO}\n |> reply 1")),
+        (
+            "",
+            format!("call charge() as it |> fold last[id] from before to ok = it.ok |> if not ok => {NO}\n |> reply 1"),
+        ),
         ("", format!("{with_a_seat} |> if not it.ok => release seat |> reply 0\n |> commit seat |> reply 1")),
     ] {
         assert!(is_rejected("POST", other, &steps), "{steps}");

@@ -8,7 +8,7 @@ use crate::{Micros, Time};
 
 pub enum Opinion {
     Accepted,
-    /// No majority has agreed or differed, and a clock that differs has only lately parted from this replica's.
+    /// No majority has agreed or differed, and some peer's clock has only lately parted from this replica's.
     Doubted,
     /// Most clocks differ.
     Disputed,
@@ -27,7 +27,7 @@ impl Clocks {
         let differs = |host_time: u64, other: Time| host_time.abs_diff(other.0) > tolerance;
         let known = fresh.iter().zip(reachable).filter_map(|(fresh, older)| fresh.or(older));
         let has_just_parted = |(reading, peer): (&Option<super::Reading>, &super::Peer)| {
-            reading.is_some_and(|it| differs(it.host_time(), time) && differs(it.host_time(), self.wall(now)))
+            reading.is_some_and(|it| differs(it.host_time(), self.wall(now)))
                 && peer.differs_since.is_none_or(|since| now.since(since) < tolerance)
         };
         if known.filter(|it| differs(it.host_time(), time)).count() > replicas / 2 {

@@ -168,6 +168,20 @@ fn a_gateway_that_was_frozen_with_a_leader_gives_no_time_beside_a_dead_replica()
 }
 
 #[test]
+fn a_gateway_that_was_frozen_with_a_follower_gives_no_time_beside_a_dead_replica() {
+    let mut cluster = Cluster::new();
+    assert_ne!(cluster.ask("say a from_now"), "503");
+    let leader = cluster.leader(FLOWS);
+    let others = Vec::from_iter(FLOWS.into_iter().filter(|&it| it != leader));
+    cluster.kill(others[0]);
+    cluster.pause(others[1], freeze_the_gateway);
+    cluster.fast.remove(&others[1]);
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.leader(FLOWS), leader);
+    assert!(["503", "504"].contains(&&*cluster.ask("say b from_now")), "a workflow has an old time");
+}
+
+#[test]
 fn a_clock_that_leaps_keeps_no_time_from_a_workflow_unless_a_replica_is_away_and_then_only_for_a_minute() {
     for is_away in [false, true] {
         for turn in 0..2 {
