@@ -16,8 +16,8 @@ use crate::{Cluster, Node};
 const HUBS_FROM: usize = 60;
 /// The batch of hubs that have machines to themselves.
 const DEFAULT_BATCH: Micros = 4 * MILLISECOND;
-/// A hub beside its leaves waits this long for each other hub, so it writes 8,000 times a second however many there are.
-const GAP_FOR_EACH_LINK: Micros = 125;
+/// A hub beside its leaves waits this long for each other hub, so it writes 5,000 times a second however many there are.
+const GAP_FOR_EACH_LINK: Micros = 200;
 /// A longer wait would cost requests more than the packets do.
 const LONGEST_BATCH: Micros = 8 * MILLISECOND;
 

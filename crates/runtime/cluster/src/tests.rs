@@ -243,7 +243,7 @@ fn a_hub_on_each_machine_carries_only_what_leaves_its_cell() {
     assert!((0..12).all(|leaf| hubs[leaf as usize] == Some([12 + leaf % 6, 12 + (leaf + 3) % 6])), "{hubs:?}");
     let layout = cluster.layout(&[("Store", 3)]).unwrap();
     assert_eq!(cluster.direct_peers(&layout, 7), [0, 1, 2, 6, 7, 8, 12, 13, 14]);
-    assert_eq!((cluster.hub_batch(), cluster.hubs_of_the_cell(&layout, 13)), (5 * 125, vec![]));
+    assert_eq!((cluster.hub_batch(), cluster.hubs_of_the_cell(&layout, 13)), (5 * 200, vec![]));
     cluster.hubs_within_cells = true;
     assert_eq!(cluster.direct_peers(&layout, 7), [1, 7, 13]);
     assert_eq!(cluster.hubs_of_the_cell(&layout, 13), [12, 13, 14]);

@@ -16,8 +16,9 @@
 //! iteration. So there every node stretches its interval, further and sooner. See `journal/unnoticed-splits.md`.
 //!
 //! Between distant machines, each burst of packets costs more than all that it carries. There a node that has anything to batch
-//! begins its iterations only when the clock reaches a multiple of 2 ms, or of 3 ms if the round trip is long. So all the nodes
-//! of a machine send together, and its network then rests. See `journal/aligned-iterations.md`.
+//! begins its iterations only when the clock reaches a multiple of 2 ms. So all the nodes of a machine send together, and its
+//! network then rests. A long round trip may be that network's own queue, so the interval is then 3 ms, and nothing cuts it short.
+//! See `journal/aligned-iterations.md`.
 
 use crate::{MILLISECOND, Micros, Time};
 
@@ -27,7 +28,7 @@ const USUAL: Micros = MILLISECOND;
 /// milliseconds: the system samples the use of its cores at such a rate, and would see every iteration or none.
 const ALIGNED: Micros = 2048;
 const LONG_ALIGNED: Micros = 3072;
-const LONG_ROUND_TRIP: Micros = 12 * MILLISECOND;
+const LONG_ROUND_TRIP: Micros = 6 * MILLISECOND;
 const WINDOW: Micros = 20 * MILLISECOND;
 /// Two rates, in bytes received per longest interval. Up to `QUIET` there is too little to batch, and the interval is
 /// zero. From there it grows in proportion, and is longest at `BUSY`.
@@ -106,6 +107,11 @@ impl BatchInterval {
 
     pub fn is_aligned(&self) -> bool {
         self.is_aligned
+    }
+
+    /// Whether a finished sync begins the next iteration at once.
+    pub fn ends_at_a_sync(&self) -> bool {
+        !self.is_aligned || self.round_trip < LONG_ROUND_TRIP
     }
 
     /// Whether so much comes that the interval has its full length, and that is not zero.
@@ -209,9 +215,21 @@ mod tests {
             batch_interval.follow(round_trip_ms * MILLISECOND);
             interval_of(batch_interval, packets, 100, false)
         };
-        assert_eq!([0, 1, 8, 70].map(|round_trip| interval(None, round_trip, &[1000; 4])), [1000, 2048, 2048, 3072]);
+        assert_eq!([0, 1, 5, 8].map(|round_trip| interval(None, round_trip, &[1000; 4])), [1000, 2048, 2048, 3072]);
         assert_eq!([0, 1].map(|round_trip| interval(None, round_trip, &[60; 2])), [0, 2048]);
         assert_eq!([interval(Some(1), 70, &[1000; 4]), interval(None, 70, &[10])], [1000, 0]);
+    }
+
+    #[test]
+    fn only_a_busy_node_with_a_long_round_trip_lets_a_finished_sync_wait() {
+        let ends_at_a_sync = |(round_trip_ms, requests)| {
+            let (mut batch_interval, mut intake) = (BatchInterval::new(None, false), Intake::default());
+            batch_interval.follow(round_trip_ms * MILLISECOND);
+            intake.small(requests);
+            batch_interval.next_iteration(Time(WINDOW), Time(WINDOW), intake, false);
+            batch_interval.ends_at_a_sync()
+        };
+        assert_eq!([(0, 500), (2, 500), (8, 500), (8, 1)].map(ends_at_a_sync), [true, true, false, true]);
     }
 
     #[test]

@@ -85,7 +85,7 @@ impl World<'_> {
             match &event {
                 Event::Packet { bytes, .. } => (0..cpu.slowdown).for_each(|_| pacer.intake.packet(bytes.len())),
                 Event::Local(_, Local::Request(_)) => pacer.intake.small(cpu.slowdown as usize),
-                Event::Local(_, Local::Synced(_)) => pacer.sleeps_until = Time::MIN,
+                Event::Local(_, Local::Synced(_)) => pacer.handle_synced(),
                 _ => {}
             }
         }
@@ -181,7 +181,7 @@ impl World<'_> {
             let round_trip = self.links.as_ref().map_or(0, |links| 2 * links.hop);
             pacer.end_iteration(Time(clock.read(now)), node, round_trip, &mut effects);
             if inbox.iter().any(|event| matches!(event, Event::Local(_, Local::Synced(_)))) {
-                pacer.sleeps_until = Time::MIN;
+                pacer.handle_synced();
             }
             let next_sync = clock.when_it_shows(pacer.next_sync().0);
             self.wake(id, next_sync.max(now));

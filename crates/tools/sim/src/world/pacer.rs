@@ -7,7 +7,7 @@ pub struct Pacer {
     pacer: pacing::Pacer,
     began: Time,
     pub intake: Intake,
-    /// No iteration begins before this, unless a sync has ended.
+    /// No iteration begins before this, unless a sync cuts the interval short.
     pub sleeps_until: Time,
 }
 
@@ -33,6 +33,12 @@ impl Pacer {
         effects.extend(due.into_iter().flatten().map(|(anchor, batch)| Effect::Append { anchor, batch }));
         self.pacer.batch_interval.follow(round_trip);
         self.sleeps_until = self.pacer.end_iteration(self.began, now, std::mem::take(&mut self.intake), node);
+    }
+
+    pub fn handle_synced(&mut self) {
+        if self.pacer.batch_interval.ends_at_a_sync() {
+            self.sleeps_until = Time::MIN;
+        }
     }
 
     pub fn next_sync(&self) -> Time {
