@@ -4,7 +4,7 @@
 8 cores passed [170,000 requests a second](final-rates-of-0.6.0.md), or 1.13 times Redis's rate. The aim was 1.25 times, which takes 190,000. And the fixes of 0.7.0 had never been timed.
 
 Two virtual machines with 32 cores of an AMD EPYC gave the figures, and **only those of one machine compare.** The *quiet* one (family 25) ran nothing else. On the *shared* one (family 26) the service and its generator had
-14 cores to themselves, but not their caches or the disk, and a request costs a third less there. Runs are of `bench/compare.py`, with `up`'s defaults. No history broke a promise.
+14 cores to themselves, but not their caches or the disk, and a request costs a third less there. Runs are of `bench/compare.py`, with `up`'s defaults. No history that was checked broke a promise.
 
 ## 0.7.0 is no slower
 These are single runs on the quiet machine at 190,000/s, for 30 s after 10, with a million carts.
@@ -83,6 +83,22 @@ Builds served one cluster side by side on the shared machine, at 200,000/s, and 
 | Prefetches side by side | +0.3% | -0.8% | +0.5% | Yes, though it shows no gain here. Its target is nearly twice as large on the quiet machine |
 | The profile's functions linked next to each other | +2.2% | 0.0% | **-1.8%** | No: the list would have to follow every change of the code |
 | Fat LTO, with one codegen unit | -4% | -4% | -5% | No: each edit would take minutes. [The manual](../docs/up.md) says how to turn it on |
+
+## All together
+These are runs of full length at 190,000/s, in turn, on another quiet machine, whose host took at most 1 s from each. *Before* is `8fbcad5f`, which is 0.7.0 with the other work on speed until then, and *after* adds this page's changes.
+
+| | Verdict | p99 of views, adds, stock reads, checkouts, ms | µs a request |
+| --- | --- | --- | --- |
+| Before | None: a time limit ended it while its history was being checked | | |
+| After | miss | 19, 27, 22, 97 | 38.2 |
+| Before | miss | 14, 21, 18, 91 | 35.3 |
+| After | **pass** | 12, 19, 15, 87 | 37.3 |
+| Before | miss | 52, 59, 53, 114 | 38.2 |
+| After | miss | 14, 21, 18, 94 | 35.6 |
+
+**190,000/s is not claimed, and these runs show no gain in CPU.** One build's cost varies by 3 µs from run to run, mostly in gateways, which is more than all the changes save. Redis was not run beside them.
+What stands in the way is that the rate needs 85 to 91% of the 8 cores, and over half of that is gateways, mostly in the kernel.
+The largest gains that are known and not taken are [Unix sockets between one machine's nodes](send-thread.md#the-kernels-part), at about 2 µs, and link-time optimisation, at about 1.
 
 ## What failed
 | Tried, by switching as above | Result |
