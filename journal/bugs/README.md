@@ -556,10 +556,10 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2541 | [An identity's parts or constants could move, so that a new increment was a stored one](2541-parts-of-an-identity-move.md) | Fixed |
 | 2542 | [Any rule stood in for a direct merge into a flag](2542-rule-stands-in-for-a-flag.md) | Fixed |
 | 2543 | [A second `--keep` had a served edit judged again](2543-second-kept-version.md) | Fixed |
-| 2544 | [Constants could still move between arms, or from a retired request](2544-constants-that-move.md) | Fixed in part |
-| 2545 | [An increment that several workflows make could still change after a `once`](2545-shared-increment-after-a-once.md) | Fixed in part |
+| 2544 | [Constants could still move between arms, or from a retired request](2544-constants-that-move.md) | Fixed |
+| 2545 | [An increment that several workflows make could still change after a `once`](2545-shared-increment-after-a-once.md) | Fixed |
 | 2546 | [Harmless edits were refused, whatever the operator accepted](2546-harmless-edits-were-refused.md) | Fixed |
-| 2547 | [Consent to repeats still waived three harms to stored facts](2547-consent-waived-harm-to-stored-facts.md) | Fixed in part |
+| 2547 | [Consent to repeats still waived three harms to stored facts](2547-consent-waived-harm-to-stored-facts.md) | Fixed |
 | 2560 | [A routine GOAWAY froze carts](2560-routine-goaway-freezes-carts.md) | Fixed |
 | 2561 | [A planned handover stranded checkouts](2561-planned-handover-strands-checkouts.md) | Fixed |
 | 2562 | [A call that had only queued was in doubt](2562-queued-call-is-in-doubt.md) | Fixed |
@@ -570,7 +570,7 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2567 | [One reset ended all calls to a service of HTTP/2](2567-one-reset-ends-calls-over-http2.md) | Fixed |
 | 2568 | [One hung handshake held up all calls](2568-hung-handshake-holds-up-all-calls.md) | Fixed |
 | 2569 | [A proxy of SOCKS froze every cart](2569-socks-proxy-freezes-every-cart.md) | Fixed only under `up` |
-| 2570 | [An unmarked 402 hid a charge](2570-unmarked-402-hides-a-charge.md) | Fixed, but for a 2xx |
+| 2570 | [An unmarked 402 hid a charge](2570-unmarked-402-hides-a-charge.md) | Fixed in part |
 | 2590 | [An attempt that had run was told 410](2590-attempt-that-ran-is-told-expired.md) | Fixed |
 | 2591 | [A gateway that was frozen with its clock gave workflows an old time](2591-frozen-gateway-gives-an-old-time.md) | Fixed in part |
 | 2592 | [A deleted counter sold its units again after a rollback](2592-deleted-counter-sells-again.md) | Fixed |
@@ -581,7 +581,7 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2597 | [Large orders after a split ended the list of workflows](2597-large-orders-end-the-list-of-workflows.md) | Fixed |
 | 2598 | [After a restore, a holder that had made a call released a seat that was sold](2598-paid-holder-releases-a-sold-seat.md) | Fixed, but for a holder of a seal |
 | 2599 | [After a restore, a booking that had been refused booked its seats](2599-refused-booking-books-itself.md) | Fixed |
-| 2600 | [`reconcile set` went on raising flags after `resume`](2600-flags-are-raised-after-resume.md) | Fixed, but for a batch in flight |
+| 2600 | [`reconcile set` went on raising flags after `resume`](2600-flags-are-raised-after-resume.md) | Fixed |
 | 2620 | [A second upgrade serves the abandoned folder](2620-second-upgrade.md) | Fixed |
 | 2621 | [An edit is not compiled after the clock goes back](2621-edit-is-not-compiled.md) | Fixed |
 | 2622 | [`resume` overlooks the waits of an earlier version](2622-resume-overlooks-waits.md) | Fixed |
@@ -643,10 +643,10 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2772 | [After a boot under load, a replica counts later the more it stores](2772-boot-under-load-takes-longer-with-more-data.md) | **Open** |
 | 2773 | [A returning replica loads all that has expired](2773-returning-replica-loads-all-that-has-expired.md) | **Open** |
 | 2774 | [A split refuses adds if a sync takes 20 ms](2774-split-refuses-adds-on-slow-disks.md) | **Open** |
-| 2775 | [Two seconds of stutter overload a healthy leader](2775-stutter-overloads-a-healthy-leader.md) | **Open** |
-| 2776 | [An unmarked setting in a product refuses a repeat](2776-setting-in-a-product-refuses-a-repeat.md) | **Open** |
-| 2777 | [After a forced recovery, a take hangs while `status` passes](2777-recovered-take-hangs.md) | **Open** |
-| 2778 | [An add that is acknowledged after a recovery can be missing from its order](2778-add-after-a-recovery-misses-its-order.md) | **Open** |
+| 2775 | [Two seconds of stutter overload a healthy leader](2775-stutter-overloads-a-healthy-leader.md) | Fixed |
+| 2776 | [An unmarked setting in a product refuses a repeat](2776-setting-in-a-product-refuses-a-repeat.md) | Fixed in part |
+| 2777 | [After a forced recovery, a take hangs while `status` passes](2777-recovered-take-hangs.md) | Fixed |
+| 2778 | [An add that is acknowledged after a recovery can be missing from its order](2778-add-after-a-recovery-misses-its-order.md) | Fixed |
 | 2779 | [A gateway whose zone is cut off stays ready](2779-cut-off-gateway-stays-ready.md) | **Open** |
 | 2784 | [A handover holds back all of a group's calls for seconds](2784-handover-holds-back-all-calls.md) | Fixed in part |
 | 2785 | [A forgotten request takes another arm, and `resume` asks for no bar](2785-forgotten-request-takes-another-arm.md) | Fixed |
@@ -660,3 +660,9 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2840 | [The healthy source of a move is given up for another's fault](2840-healthy-source-starts-blank.md) | Fixed |
 | 2841 | [A replica that returns leaves its withdrawn anchor for good](2841-withdrawn-anchor-stays.md) | Fixed |
 | 2842 | [A data folder that is a mount point hides erased bytes, and stops a replica that moves onto it](2842-mount-points.md) | Fixed in part |
+| 2900 | [A full leader drops settlements and reads](2900-full-leader-drops-settlements.md) | Fixed |
+| 2901 | [A new gateway takes steady traffic for a surge](2901-new-gateway-takes-steady-traffic-for-a-surge.md) | Fixed |
+| 2902 | [A slow replica's grant falls too slowly, and its groups lose their leaders](2902-grant-falls-too-slowly.md) | Fixed |
+| 2920 | [Near the peak, a backlog outlasts its cause](2920-backlog-outlasts-its-cause.md) | **Open** |
+| 2921 | [Equally slow disks take turns at being judged to lag](2921-equal-disks-take-turns-at-lagging.md) | Fixed |
+| 2980 | [A mark on a locked key destroyed its fence](2980-mark-destroys-a-fence.md) | Fixed |
