@@ -7,7 +7,7 @@ use crate::flow_control::Holder;
 use crate::leader::Leader;
 use crate::storage::Record;
 use crate::stored::record::Rollback;
-use crate::wire::{Header, Troubles};
+use crate::wire::{Admissions, Header, Troubles};
 use crate::{FoundingKind, MILLISECOND, SECOND, Status, Time};
 
 impl StorageNode {
@@ -37,8 +37,9 @@ impl StorageNode {
         };
         for (index, Member { group, leader, .. }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {
             header.leaders[index] = group.leader();
-            let Some(leader) = leader else { continue };
-            header.admissions = header.admissions.min(leader.admissions(env));
+            if let Some(limited) = leader.as_ref().map(|it| it.admissions(env)).filter(|&it| it != Admissions::ANY) {
+                header.admissions.get_or_insert_default()[index] = limited;
+            }
         }
         header
     }

@@ -31,8 +31,8 @@ pub struct Header {
     pub credits: Credits,
     /// Whether the sender has no room for new writes.
     pub overloaded: bool,
-    /// How many new events the receiver may have waiting at each group that the sender leads.
-    pub admissions: Admissions,
+    /// How many new events the receiver may have waiting at each group that the sender leads. It is absent if none has a limit.
+    pub admissions: Option<PerGroup<Admissions>>,
     /// A term of each of the shard's Raft groups, and the replica index of its leader.
     pub leaders: PerGroup<Option<(Term, u8)>>,
     /// The incarnation that the sender would begin, if it is waiting. Then nothing but its heartbeats is believed.
@@ -45,9 +45,15 @@ pub struct Header {
     pub last_seen: LastSeen,
 }
 
+impl Header {
+    pub fn admissions_at(&self, group_index: u8) -> Admissions {
+        self.admissions.map_or(Admissions::ANY, |of_groups| of_groups[usize::from(group_index)])
+    }
+}
+
 /// A number of events that have been sent to a leader and are not yet admitted. A leader that takes none still takes other
 /// requests, which may be what its workflows are waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admissions(pub u8);
 
 impl Admissions {

@@ -56,3 +56,27 @@ fn workflows_begin_at_the_pace_of_a_busy_counter_and_the_others_are_refused() {
     let answers = Vec::from_iter(buys.into_iter().map(|buy| cluster.answer(buy)));
     assert!(answers.iter().all(|it| it == "sealed " || it == "503"), "{answers:?}");
 }
+
+#[test]
+fn a_full_group_stops_no_event_at_another_that_its_node_leads() {
+    let mut cluster = Cluster::with_groups(6);
+    cluster.wait(3 * SECOND);
+    let (leader, layout) = (FLOWS[0], cluster.layout());
+    let [full, other] = cluster.status(leader).leads[..] else { panic!("each replica leads two groups") };
+    let keys_of = |group: u8| {
+        let layout = &layout;
+        (0..).map(|key| format!("k{key}")).filter(move |key| layout.group_of(1, key.as_bytes()).index == group)
+    };
+    let mut keys = keys_of(full);
+    cluster.disconnect(&FLOWS, &SETS);
+    for key in keys.by_ref().take(4) {
+        cluster.send(&format!("pay {key} {}", "x".repeat(1 << 20)));
+        cluster.drain();
+    }
+    assert!(cluster.status(leader).full);
+    assert_eq!(cluster.ask(&format!("pay {} 1", keys.next().unwrap())), "503");
+    let before = cluster.figure(leader, "workflows");
+    keys_of(other).take(3).for_each(|key| _ = cluster.send(&format!("pay {key} 1")));
+    cluster.wait(10 * MILLISECOND);
+    assert_eq!(cluster.figure(leader, "workflows") - before, 3);
+}
