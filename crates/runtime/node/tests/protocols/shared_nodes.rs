@@ -121,20 +121,21 @@ fn a_journal_that_makes_every_leader_panic_stops_no_add() {
     assert_eq!(cluster.ask("count u"), shared_after_two_sales());
 }
 
-/// Sends so many workflows and adds every 10 ms for half a second, while the leader's iterations take `delay`, and its commits
-/// 10 ms. Returns how many workflows were admitted.
-fn admitted(delay: Micros, workflows: usize, adds: usize) -> u64 {
+/// Sends so many workflows and adds every 10 ms for half a second, while the leader's iterations take `delay`. It hears its
+/// peers so many `times` in those 10 ms, or else at once. Returns how many workflows were admitted.
+fn admitted(delay: Micros, times: Option<u64>, workflows: usize, adds: usize) -> u64 {
     let mut cluster = shared();
     let leader = cluster.leader(SETS);
-    let peers = Vec::from_iter(SETS.into_iter().filter(|&node| node != leader));
+    let peers = Vec::from_iter(SETS.into_iter().filter(|&node| node != leader && times.is_some()));
     cluster.disconnect(&peers, &[leader]);
-    (0..20).for_each(|_| crate::cells::tell(&mut cluster, leader, |node| node.report_delay(delay)));
     for round in 0..50 {
         crate::cells::tell(&mut cluster, leader, |node| node.report_delay(delay));
         (0..workflows).for_each(|number| _ = cluster.send(&format!("buy key{round}-{number} 1")));
         let added = Vec::from_iter((0..adds).map(|number| cluster.send(&format!("add other{number} x"))));
-        cluster.wait(10 * MILLISECOND);
-        peers.iter().for_each(|&peer| cluster.deliver_lost(peer, leader));
+        for _ in 0..times.unwrap_or(1) {
+            cluster.wait(10 * MILLISECOND / times.unwrap_or(1));
+            peers.iter().for_each(|&peer| cluster.deliver_lost(peer, leader));
+        }
         added.into_iter().for_each(|add| assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Done")));
     }
     cluster.figure(leader, "workflows")
@@ -142,8 +143,13 @@ fn admitted(delay: Micros, workflows: usize, adds: usize) -> u64 {
 
 #[test]
 fn workflows_are_held_back_only_beyond_their_share_of_a_node_that_is_short_of_time() {
-    assert_eq!(admitted(MILLISECOND, 40, 5), 2000);
-    assert_eq!(admitted(20 * MILLISECOND, 4, 200), 200);
-    let of_a_flood = admitted(20 * MILLISECOND, 40, 5);
-    assert!((200..1000).contains(&of_a_flood), "{of_a_flood}");
+    for times in [None, Some(3)] {
+        assert_eq!(admitted(MILLISECOND, times, 100, 5), 5000);
+        assert_eq!(admitted(20 * MILLISECOND, times, 15, 200), 750);
+    }
+    // A commit takes at least an iteration. If it took no time, none of a flood would ever be at work.
+    for times in [3, 1] {
+        let of_a_flood = admitted(20 * MILLISECOND, Some(times), 100, 5);
+        assert!((500..2500).contains(&of_a_flood), "{of_a_flood}");
+    }
 }
