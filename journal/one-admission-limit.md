@@ -28,7 +28,7 @@ a hot item has about a tenth of a leader's steps. That fits the flash sale there
 | Limiters | The precedence of shared nodes; the grant's cautious growth; half a grant for steps at another tier; admitting all or nearly none | The limit; the events' window |
 | Detectors | A grant that is shrinking; a node that is short of time; a long queue of arrivals | |
 
-So the review's 47 become 42. Even shedding, ranks, the eightfold weight of steps and debts remain. A full leader still says so, in the same byte as the number of events.
+So the review's 47 become 42. Even shedding, ranks, the eightfold weight of steps and debts remain. A full leader still says so, in [each group's](bugs/3000-full-group-stops-its-neighbours.md) number of events.
 
 ## Options
 **DAGOR's level, which the review proposed, was not built.** On paper, each rise of a level releases up to 0.9 s of waiting requests at once, unless they are refused at once, which [has always cost answers](admission.md).
@@ -88,6 +88,35 @@ and the standard surge kept 1,800 against 2,700, though with half as many attemp
 In a later turn of checkouts alone, also busy, that build kept 8,300 and 7,100, and 0.7.0 5,400. No build had stopped refusing 7 s after that surge, and ours then refused over three times as many.
 
 In the test of ends at 1,600 a second, surges and slow networks that had lasted now ended (seeds 9, 16, 19 and 26), and a cut zone that had ended now lasted (seed 0). Stalls, elections and surges at 100 ms lasted in both, with a third to two thirds of the retries.
+
+## An independent check
+It asked whether the collapses above are the limit's doing. **They came in both builds, and the limit did not stay near nothing.** Quillmart ran on three machines of one or two cores, beside other work.
+The figures are checkouts confirmed a second, from the fourth second of a run to its tenth, or to its eighth in a surge. Each is one run, with a provider of 300 ms.
+Runs on one core went in pairs, at the same time and on one disk. [A patch](patches/overload-switches.patch) has the variants.
+
+| Traffic | 0.7.0 | The limit | With steadier epochs |
+| --- | --- | --- | --- |
+| Two cores, 25,000 checkouts a second, of which 15,300 can be confirmed | All | All | All |
+| Two cores, 40,000 | 17,700; 21,500 | 21,400; 23,900 | 20,100; 21,700 |
+| One core, 11,250 | 7,000; 6,900 | 7,500; 6,000 | 5,600; 7,100 |
+| One core, 15,000, on busier cores | 4,900; 2,400 | 3,700 | 7,400; 5,300 |
+| One core, a surge from 7,000 to 35,000, and impatient clients | 3,400 | 8,900 | |
+| The same, with syncs of 20 ms and one in twenty of 200 | 1,390; 840; 710; 930; 420 | 1,060; 770; 770 | 310 |
+
+- **A slow disk defeats both.** No signal sees the time of a commit, so a leader keeps 3,000 to 8,000 workflows at work, and each outlasts its client's patience of 1.5 s. With no limit it kept 510, and with fewer entries in flight and no drain 670.
+  A queue of events that is half as long, and at most 254 for a gateway, gave 1,090 to 1,450. Serving its newest first gave 750 to 1,180. Neither is a cure, and neither was kept.
+- **Epochs do lapse in an overload,** for three quarters of the time or more on one core. Long iterations take in few packets, so the node seems to have nothing to batch. Counting a long iteration as batching kept them for 97% of the time, and gained nothing that these runs can show. We had taken it for the cause.
+- **The limit swings, about every 2 s.** It rises until it is lifted, the workflows come back from their provider together, and it falls to between 50 and 300. On one core it was below 200 for 5 to 15% of the time, while the core stayed busy. Raising it by only a thirty-second while the loop hardly rests gained nothing.
+- **One early run had 133 violations, whose kind was not recorded.** Its provider took 500 ms, and about 2,800 checkouts had no answer for 20 s. A provider that runs out of files leaves them so in both builds, and the generator had been told to give up after 5 s. No other run had any.
+
+On a shared node that is short of time, the test of shares admits these, in half a second. A commit takes at least an iteration, so the first row cannot happen at iterations of 20 ms.
+
+| The leader hears its peers | Of 750 workflows beside 10,000 adds: 0.7.0 | The limit | Of a flood of 5,000: 0.7.0 | The limit |
+| --- | --- | --- | --- | --- |
+| At once | 750 | 750 | 1,655 | 5,000 |
+| Every 2 ms | 750 | 750 | 1,964 | 2,890 |
+| Every 5 ms | 513 | 735 | 1,236 | 1,919 |
+| Every 10 ms | 377 | 501 | 1,099 | 1,440 |
 
 ## What is left
 - At a round trip of 100 ms the grant itself swings, since it regrows in half a second, and replicas stay a third idle while reads are refused. Growing it more slowly did not help.

@@ -7,6 +7,7 @@
 | [epoch-switches.patch](epoch-switches.patch) | `49f1eb608` | Switches the rules of epochs [within a run](../epochs.md#what-each-rule-gained), and moves a node's code to huge pages |
 | [iteration-switches.patch](iteration-switches.patch) | `762670b4` | Sets the length and the alignment of [iterations](../aligned-iterations.md#options) from a file, and keeps each thread of the generator to a few gateways |
 | [long-value-digests.patch](long-value-digests.patch) | `1ce045d8` | The second reader of a long value sends a digest. [It gained 2%](../batches.md) on `big`, and is untested with cold keys and lag |
+| [overload-switches.patch](overload-switches.patch) | `9071445d` | Steadier epochs, a slower rise of the admission limit, and shorter queues of events. [None gained clearly](../one-admission-limit.md#an-independent-check) |
 | [pace-variants.patch](pace-variants.patch) | About `13ec0b59` | Switches the pace and the division of cores [within a run](../against-redis.md#variants-switched-within-a-run) |
 | [pacing-switches.patch](pacing-switches.patch) | `8bceeb41` | Switches the length of epochs and the limits on entries in flight [within a run](../pipelined-log.md#epochs-were-the-cause) |
 | [send-switches.patch](send-switches.patch) | The commit that kept send threads off gateways' cores | Switches the send thread's priority and its rule for sharing [within a run](../backlogs.md#the-send-thread-had-no-core) |
