@@ -92,7 +92,7 @@ In the test of ends at 1,600 a second, surges and slow networks that had lasted 
 ## An independent check
 It asked whether the collapses above are the limit's doing. **They came in both builds, and the limit did not stay near nothing.** Quillmart ran on three machines of one or two cores, beside other work.
 The figures are checkouts confirmed a second, from the fourth second of a run to its tenth, or to its eighth in a surge. Each is one run, with a provider of 300 ms.
-Runs on one core went in pairs, at the same time and on one disk. [A patch](patches/overload-switches.patch) has the variants.
+Runs on one core went in pairs, at the same time and on one disk, but a row has several turns, which differ by as much as the builds do. [A patch](patches/overload-switches.patch) has the variants.
 
 | Traffic | 0.7.0 | The limit | With steadier epochs |
 | --- | --- | --- | --- |
@@ -107,7 +107,7 @@ Runs on one core went in pairs, at the same time and on one disk. [A patch](patc
   A queue of events that is half as long, and at most 254 for a gateway, gave 1,090 to 1,450. Serving its newest first gave 750 to 1,180. Neither is a cure, and neither was kept.
 - **Epochs do lapse in an overload,** for three quarters of the time or more on one core. Long iterations take in few packets, so the node seems to have nothing to batch. Counting a long iteration as batching kept them for 97% of the time, and gained nothing that these runs can show. We had taken it for the cause.
 - **The limit swings, about every 2 s.** It rises until it is lifted, the workflows come back from their provider together, and it falls to between 50 and 300. On one core it was below 200 for 5 to 15% of the time, while the core stayed busy. Raising it by only a thirty-second while the loop hardly rests gained nothing.
-- **One early run had 133 violations, whose kind was not recorded.** Its provider took 500 ms, and about 2,800 checkouts had no answer for 20 s. A provider that runs out of files leaves them so in both builds, and the generator had been told to give up after 5 s. No other run had any.
+- **One early run had 133 violations, whose kind was not recorded.** Its provider took 500 ms, and about 2,800 checkouts had no answer for 20 s. A provider that runs out of files leaves them so in both builds, and the generator had been told to give up after 5 s. Told to give up after 1 s, it reported 9 against 0.7.0, of progress, charges and stock. No other run had any.
 
 On a shared node that is short of time, the test of shares admits these, in half a second. A commit takes at least an iteration, so the first row cannot happen at iterations of 20 ms.
 
