@@ -38,13 +38,14 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, options: &Op
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
     let is_spare = random.chance(0.4) && !options.roll_out && !options.push_limits && !options.leave_orphans;
-    // Five themes take shares of the seeds that the others leave, so that theirs stay as they were.
+    // Six themes take shares of the seeds that the others leave, so that theirs stay as they were.
     let has = |step| !steps::shards_with(scenario, step).is_empty();
     let spare_theme: Option<fn(&mut _)> = match scenario.seed % 4 {
         0 => Some(Builder::cancel_and_fill_disks),
         1 if has(StepKind::Seal) => Some(Builder::lose_a_leader_at_a_fence),
         2 if has(StepKind::Settle) => Some(Builder::lose_a_leader_at_a_decision),
         3 if has(StepKind::Seal) && scenario.seed % 8 == 3 => Some(Builder::decide_at_one_replica),
+        3 if options.recut && scenario.seed % 16 == 15 => Some(Builder::recover_one_shard_during_calls),
         3 => Some(Builder::change_leaders),
         _ => None,
     };
@@ -328,6 +329,19 @@ impl Builder<'_> {
                 let lasts = self.random.span(10 * MILLISECOND, SECOND);
                 self.add(at, lasts, FaultKind::Crash(Victim::Node(victim)));
             }
+        }
+    }
+
+    /// One shard of each tier has a forced recovery, and may then be merged with a neighbour whose workflows, which are in no
+    /// doubt, still wait for their calls.
+    fn recover_one_shard_during_calls(&mut self) {
+        self.requests(SECOND, 3 * SECOND, Some(100));
+        self.fair_weather();
+        self.fault_phase.lasts += 6 * SECOND;
+        self.add(0, self.fault_phase.lasts, FaultKind::ServiceOutage);
+        for tier in self.shards.clone().chunk_by(|a, b| a.tier == b.tier) {
+            let replicas = self.scenario.layout.replicas(self.random.pick(tier));
+            self.add(0, 100 * MILLISECOND, FaultKind::LoseAnchors(replicas.to_vec()));
         }
     }
 
