@@ -218,8 +218,13 @@ fn a_call_of_a_workflow_from_before_a_forced_recovery_is_caught() {
 #[test]
 fn a_full_key_that_takes_a_new_fact_is_caught() {
     let options = Options { push_limits: true, ..Options::default() };
-    let violation = caught(&programs::limits(), options, "key read to find room", Bug::NoCheckForRoom);
-    assert_eq!(violation.promise, "a full key takes no new fact");
+    // Under a limit of 1, counts that leave no room nearly always mean that there is none. A read finds some under a higher one.
+    for (under_test, path) in
+        [(programs::limits(), "counts left no room"), (programs::several_keys(), "key read to find room")]
+    {
+        let violation = caught(&under_test, options.clone(), path, Bug::NoCheckForRoom);
+        assert_eq!(violation.promise, "a full key takes no new fact");
+    }
 }
 
 /// The first 200 seeds must pass with these options, and take `path`. Returns the first failure with the bug.
