@@ -45,6 +45,7 @@ So for a brief trouble under load, no verdict is best, and the rule now reaches 
 
 Of 60 cases, the trouble lasted in 37 with 0.7.0, and in 23 with these rules. In all of those the replicas lead one group each: see [2920](bugs/2920-backlog-outlasts-its-cause.md).
 With the pipelined log and the admission limit too, it lasts in 9 of the 30 cases of `bundles`, where it did in 19 with 0.7.0 and in 15 with these rules alone.
+After the last changes of flow control and pacing it lasts in 10: seeds 0, 2, 7, 9, 17, 20, 21, 23, 27 and 29. Seed 20 is new, a zone that is cut off at 100 ms. Its workflows' p99 is 3.8 s where it should be back at 1.2.
 
 ## On real processes
 This is the script of 2775, on three machines of two cores. At 24,000 and 34,000 requests a second, either build's peer had time, and carried two groups. These are all the runs at 56,000, beside other work on the same computer.

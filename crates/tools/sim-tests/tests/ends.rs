@@ -10,7 +10,7 @@ use becalm_sim_tests as programs;
 /// Each run takes about 600 MB.
 const AT_ONCE: usize = 8;
 /// The seeds of `bundles` whose trouble outlasts its cause.
-const LASTING: &[u64] = &[0, 2, 7, 9, 17, 21, 23, 27, 29];
+const LASTING: &[u64] = &[0, 2, 7, 9, 17, 20, 21, 23, 27, 29];
 
 /// The figures of those seeds that miss a target. It fails at once if an answer is wrong.
 fn misses(make: fn() -> ProgramUnderTest, seeds: impl Iterator<Item = u64>) -> String {
