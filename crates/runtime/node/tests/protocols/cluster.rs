@@ -531,12 +531,8 @@ impl Cluster {
                     // The host paces itself by this. The few keys of two bytes are the node's own, and are not counted.
                     let cached = checkpoint.entries().filter(|(key, _)| key.len() > 2);
                     assert!(checkpoint.bytes() >= cached.map(|(key, value)| key.len() + value.len()).sum());
-                    for (key, value) in checkpoint.entries() {
-                        match value.is_empty() {
-                            true => data.store.remove(key),
-                            false => data.store.insert(key.to_vec(), value.to_vec()),
-                        };
-                    }
+                    data.store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
+                    checkpoint.entries().filter(|it| it.1.is_empty()).for_each(|(key, _)| _ = data.store.remove(key));
                     data.log.retain(|&position, _| position > checkpoint.position);
                     data.checkpoint = checkpoint.position;
                     drop(data);
