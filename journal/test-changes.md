@@ -1840,5 +1840,5 @@ New timing moved every seed, and three tests of `planted.rs` failed. No independ
 | Test | Why it failed | Change |
 | --- | --- | --- |
 | `a_full_key_that_takes_a_new_fact_is_caught` | It demanded that a read finds room in 200 seeds of `limits`. Under a limit of 1 that takes a fact which the check counts and the read misses: 4 of the next 600 seeds have one. So it had passed by luck | **The test changed.** `limits` keeps its seeds and its catch, and must take the path before, where counts leave no room. `several_keys`, with a limit of 2, must now pass 200 seeds too, find room by a read (39 of 40 seeds do), and catch the bug |
-| `every_bug_planted_in_recuts_is_caught` | No seed of 20,000 caught `MergeSpreadsDoubt`. We guessed that [2778](bugs/2778-add-after-a-recovery-misses-its-order.md) had made it harmless, but it was only rare: one shard must be recovered, and then merged while its neighbour's calls wait | A new theme arranges that, in half of the seeds with recuts that had the theme `change_leaders`. 19 of 6,400 seeds catch the bug by it, and it fails in none of 9,600 without the bug |
+| `every_bug_planted_in_recuts_is_caught` | No seed of 20,000 caught `MergeSpreadsDoubt`. We guessed that [2778](bugs/2778-add-after-a-recovery-misses-its-order.md) had made it harmless, but it was only rare: one shard must be recovered, and then merged while its neighbour's calls wait | A new theme arranges that, in half of the seeds with recuts that had the theme `change_leaders`. 19 of 6,400 seeds catch the bug by it, and it fails in none of 9,600 without the bug. In another program it found [3022](bugs/3022-call-given-up-early-after-a-recovery-and-a-merge.md) |
 | `a_failure_shrinks_to_a_few_requests_and_faults` | Three requests showed the failure, two of them only by their effect on timing. The shrinker stopped at 15, none of which could go alone | It ends by trying every one, two and three of what is left, in at most 1,000 runs. Of 14 failures, three shrank further: from 15, 12 and 5 to 3, 2 and 3. One stayed at 18, and took 25 s and not 3. A hundred random parts, which we tried first, left the 15 as they were |
