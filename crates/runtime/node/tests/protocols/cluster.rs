@@ -532,7 +532,7 @@ impl Cluster {
                     let cached = checkpoint.entries().filter(|(key, _)| key.len() > 2);
                     assert!(checkpoint.bytes() >= cached.map(|(key, value)| key.len() + value.len()).sum());
                     data.store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
-                    data.store.retain(|_, value| !value.is_empty());
+                    checkpoint.entries().filter(|it| it.1.is_empty()).for_each(|(key, _)| _ = data.store.remove(key));
                     data.log.retain(|&position, _| position > checkpoint.position);
                     data.checkpoint = checkpoint.position;
                     drop(data);
