@@ -55,14 +55,27 @@ Cores are the mean machine's, from the scheduler's own count of each thread's ti
 So fewer packets shorten the tunnel's queue by about as much as the waiting adds. No pace gives an add much under 17 ms there.
 
 ## The choice
-**Where the nearest other machine has no round trip under 0.25 ms, a node that has anything to batch begins its iterations at multiples of 2,048 µs,** or of 3,072 from a round trip of 12 ms. This replaces "a quarter of the round trip" of [the earlier rule](packets.md#the-choice).
+**Where the nearest other machine has no round trip under 0.25 ms, a node that has anything to batch begins its iterations at multiples of 2,048 µs,** or of 3,072 from a round trip of 6 ms. This replaces "a quarter of the round trip" of [the earlier rule](packets.md#the-choice).
 A machine's nodes share a clock, so they agree with no message, and their packets leave in one burst. Machines need not agree.
 
 - "Anything to batch" is the old threshold, 500 bytes in an interval, with 100 for each packet. One client that waits for each answer stays about there.
-- A finished sync still ends the sleep. To make it wait saves 5% more, and adds a seventh to a checkout.
+- A finished sync ends the shorter interval. To make it wait saves 5% more, and adds a seventh to a checkout.
 - The least round trip decides, since TCP's smoothed one includes our own waiting. On one computer, or a quicker network, nothing changes. The first bound was 0.5 ms, and a cell whose pings took 0.7 had once been quicker than that.
 - **The price:** a lightly loaded cluster answers an add in 10 ms and not 5. `batch_ms = 1` brings back the old behaviour.
 - **The interval is not 2 ms.** With that, `/proc/stat` gave from 0.4 to 5.9 busy cores for machines that all used about 1.9, because the system's tick always fell inside the burst or always outside. Every operator's graphs would have been wrong.
+
+With the rule itself and its first bound, six machines took 13.2 cores at 12,000 a second, and an add's p99 was 12 ms. In a second run one cell was under that bound, and they took 15.4. The final code was not run at that load.
+
+## When the tunnel is full
+On another thirty machines, five had tunnels that were about 90% busy, and [the first runs of full length missed](where-the-time-goes.md#the-first-try). These are one run each of 30 s at 2,000,000 a second, with the medians over the generators.
+
+| | A ping on four slow machines, ms | Add: median, p99 | Stock read | Checkout |
+| --- | --- | --- | --- | --- |
+| 2 ms | 9 to 12 | 28, 68 | 22, 88 | 152, 247 |
+| That, and clients write every 2 ms | 9 to 12 | 26, 53 | 20, 120 | 140, 334 |
+| **3 ms, a sync waits, and hubs write every 6 ms and not 3.6** | 6 to 8 | 29, 48 | 22, 43 | 164, 227 |
+
+So from a round trip of 6 ms, the interval is 3 ms and a finished sync waits for its end. Hubs always wait 200 µs for each other hub, and not 125. The three were not timed apart on thirty machines.
 
 ## Not kept
 | | Why |

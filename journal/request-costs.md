@@ -116,3 +116,40 @@ The largest gains that are known and not taken are [Unix sockets between one mac
 - **That pinning would raise the rate.** It makes a half-idle machine cheaper, and so looked like the largest gain in the first run.
 - **That replicas' checkpoints overlapped.** Mostly they did not. Each was too quick.
 - **That `SmallVec::extend` was copying bytes one at a time.** The samples were of a hash table's lookups, inlined into it.
+
+## The merged code beside 0.6.0
+These are runs of `bench/compare.py` on two otherwise idle machines, in alternation. None of the 35 histories broke a promise. **No higher rate is shown.** The first table is of `e5a40c01`, at full length, in the order run.
+
+| System | Rate | Verdict | p99 of adds, checkouts, ms | µs a request | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| `5e352f38` | 170,000 | pass | 11, 61 | 36.3 | 1 |
+| New | 180,000 | pass | 15, 75 | 37.2 | 1 |
+| Redis | 150,000 | miss, by 3 ms in stock reads | 18, 54 | 40.2 | 0 |
+| `5e352f38` | 180,000 | miss | 60, 152 | 39.8 | 27 |
+| New | 180,000 | miss: 174,000 were answered | No answer | 38.1 | 295 |
+| Redis | 140,000 | miss | 487, 643 | 42.1 | 319 |
+| `5e352f38` | 170,000 | miss | 46, 246 | 40.5 | 1 |
+| New | 170,000 | pass | 14, 70 | 38.7 | 1 |
+| Redis | 130,000 | pass | 13, 34 | 42.3 | 0 |
+
+The second is of `8e2f02c2`, for 10 s after 4. Each cell has the verdict, a checkout's median and p99 in ms, and µs a request. In a run with a star, over 15 s were stolen.
+
+| Traffic and rate | `5e352f38` | New |
+| --- | --- | --- |
+| `checkouts`, 16,000 | pass; 48, 69; 306 | pass; 44, 62; 293 |
+| 20,000 | miss; 108, 668; 276 | miss; 95, 159; 285 |
+| 24,000 | miss; 872, 2,900; 218 | miss; 2,245, no answer; 211 * |
+| `hot`, 16,000 | pass; 40, 54; 265 | Not run |
+| 20,000 | pass; 57, 81; 262 | pass; 45, 63; 241 |
+| 24,000 | miss; 602, 1,016; 206 | miss; 1,016, 3,981; 211 * |
+| Standard, 100,000 | pass; 39, 63; 49.0 * | pass; 24, 30; 51.3 |
+| Again | pass; 38, 47; 46.3 | pass; 24, 30; 51.7 |
+| Again | pass; 38, 46; 44.5 | Not run |
+| `flash`, 190,000 | miss; 56, 430; 36.1 * | miss; 165, 338; 38.7 * |
+| `big`, 21,000 | pass; 27, 41; 243 | pass; 25, 34; 229 |
+| `shared`, 140,000 | pass; 41, 60; 43.6 | pass; 35, 49; 43.1 |
+| `slow-provider`, 100,000 | pass; 42, 63; 53.2 | pass; 32, 49; 57.0 |
+| `checkout-heavy`, 24,000 | pass; 54, 73; 217 | Not run |
+| `cold`, 60,000 | pass; 37, 51; 99 | Not run |
+
+So a checkout under a moderate load takes 24 ms and not 38, for a tenth more CPU while half of the cores are idle. In every miss of this table, attempts also waited for the generator's connections.

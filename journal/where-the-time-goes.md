@@ -336,5 +336,60 @@ On thirty quiet machines, `5e352f38` answered 2,000,000 requests a second with a
 
 Six machines passed 130,000 requests a second each, twice the target's share. So **the question for thirty** is what they add: five times the clients' connections, hubs that write to 29 others, and checkouts that mostly leave their cell.
 
+**The answer is the queue of the machines' tunnel.** [The entry on aligned iterations](aligned-iterations.md) has those runs, which were short.
+
 ## With aligned iterations and one limit on admissions
 **The questions for thirty machines:** does 2,000,000 a second pass at full length, three times and for five minutes, and does `5e352f38` on the same machines? What is the highest rate that passes? Do 630 nodes pass 250,000 a second in a flash sale? Do checkouts still collapse after a zone is cut off?
+
+Each machine has 8 cores of an EPYC of family 26, which is newer than those of the sections above. **Hosts took under 1%,** but for 1.1% from one machine at 3,000,000. The generators' machines also ran the providers.
+So these runs do not compare with the earlier ones, and only the first table has an old build beside a new one. No checked history broke a promise.
+
+### The first try
+These had 18 generators and 100 million carts. Their summaries were deleted by mistake before they were merged, so each cell is the range over the generators, and stock was not checked.
+
+| At 2,000,000/s for 60 s | Generators within the limits | Add: median; p99, ms | Checkout: median; p99 |
+| --- | --- | --- | --- |
+| `5e352f38` | 16 of 18 | 22 to 34; 39 to 144 | 139 to 180; 233 to 473 |
+| `b0865062`, with intervals of 2 ms | 11 of 18 | 20 to 36; 32 to 131 | 115 to 171; 184 to 2,130 |
+| The same again | 12 of 18 | 24 to 39; 40 to 1,278 | 137 to 193; 213 to 1,540 |
+
+**So the new build was no better, and its checkouts' tail was worse.** On five machines the tunnel's thread was about 90% busy, and a ping took 9 to 13 ms. Two things followed.
+- Longer intervals [give the tunnel room](aligned-iterations.md#when-the-tunnel-is-full).
+- The checkouts of 2 s are probably handovers. A replica on such a machine is judged to lag, and since 0.7.0 [holds its group's calls back](bugs/2784-handover-holds-back-all-calls.md) for up to 2 s before it gives the group up. **That is not fixed.**
+  We first blamed the new limit on admissions. A scratch build showed that it was never set, and the tail stayed with it turned off, in a run whose logs had such handovers.
+
+### The second try
+This is `8e2f02c2`, on other machines. `5e352f38` was not run on them, **so we cannot say that it would have missed.** The first run had 16 generators, and the others 18.
+
+| Run | Verdict | Median and p99, ms: view | Add | Stock read | Checkout | µs a request | Own code; kernel and packets; disk; idle (the median server, %) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The limit | | 6 | 10 | | 33 | 34 | |
+| [2,000,000/s](../bench/results/thirty-aligned-at-2000k-slow-generator.json) | **Miss** | 15, 144 | 23, 157 | 18, 115 | 130, 428 | 51 | 25; 32; 1; 41 |
+| [The same, without the slowest generator](../bench/results/thirty-aligned-at-2000k-1.json) | Pass | 14, 34 | 23, 48 | 17, 53 | 132, 257 | 56 | 26; 36; 1; 36 |
+| [Again](../bench/results/thirty-aligned-at-2000k-2.json) | Pass | 15, 34 | 23, 48 | 18, 47 | 136, 236 | 51 | 25; 33; 1; 40 |
+| [Again](../bench/results/thirty-aligned-at-2000k-3.json) | Pass | 14, 33 | 23, 46 | 17, 49 | 131, 231 | 51 | 24; 33; 1; 41 |
+| [For 300 s, after those four](../bench/results/thirty-aligned-full-disks.json) | **Miss** | 16, 1,057 | 25, no answer | 19, 1,044 | 140, 1,171 | 57 | 28; 35; 1; 35 |
+| [For 300 s, on fresh data](../bench/results/thirty-aligned-for-300-s.json) | Pass | 15, 31 | 24, 45 | 19, 41 | 139, 221 | 53 | 25; 34; 1; 40 |
+| [3,000,000/s,](../bench/results/thirty-aligned-at-3000k.json) after that | **Miss** | 20, 224 | 32, 721 | 25, 229 | 186, 1,139 | 42 | 31; 37; 1; 31 |
+| [630 nodes, a flash sale at 250,000/s](../bench/results/nodes-630-aligned-at-250k.json) | Pass | 11, 21 | 17, 32 | 12, 24 | 84, 131 | 432 | 21; 37; 4; 38 |
+
+Storing 100 million carts took 47 s for half of the generators, 50 s for 90% and 52 s for the last, so it had no tail. Its limit is about 40 s.
+
+**Why the last were last**
+- In the first run one generator's adds had a p99 of 709 ms, and no other's over 60, not even those that shared its cells. We took its machine's network for the cause, and gave its share to three new generators. No server was replaced.
+- In the first run of 300 s, the disks reached their margin at the 230th second, and writes were refused, as the manual says. Each had begun with 24 GB free.
+- At 3,000,000/s three generators had p99s of over a second, and every generator's stock reads missed. That was not traced. The stores were compacting, and the disks were again near their margin. No rate between the two was tried.
+  A first start of that run failed, since it was given before the last generator had stored its carts.
+
+In the five minutes, a request's 53 µs were: gateways and hubs 13, the second tier's loops 12, the tunnel's first thread 12, the carts' loops 9, logs 3, checkpoints and compactions 3, and calls 1.
+This count leaves out the tunnel's other two stages, which take about 20 µs more, and which we had not seen before. TCP's round trip was 6.5 ms, where it had been 11.
+
+### What stands in the way
+| Aim | Measured | Why |
+| --- | --- | --- |
+| An add's median of 20 ms, and a checkout's of 66 | 23, and 131 to 139 | A hop takes about 5 ms, in the tunnel's queue or in the wait for an iteration, and [less of one is more of the other](aligned-iterations.md#options). A checkout has 18 hops and 6 syncs |
+| 45 µs a request | 51 to 56; 42 at 3,000,000/s | Going from 2,000,000 to 3,000,000 a second cost only 20 to 24 µs for each further request. The rest is for iterations, links and the tunnel, whatever they carry |
+| 3,000,000 a second | Missed once | Not known |
+| A light load on 9 cores | 13 of six machines' 48, from 19 | The tunnel takes half of that. Intervals of 4 ms gave 10, and an add's p99 was then 22 ms |
+
+**The cut of a zone was not run again.**

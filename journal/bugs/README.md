@@ -666,3 +666,7 @@ Most are from [two waves of independent tests](../testers-0.7.0.md).
 | 2920 | [Near the peak, a backlog outlasts its cause](2920-backlog-outlasts-its-cause.md) | **Open** |
 | 2921 | [Equally slow disks take turns at being judged to lag](2921-equal-disks-take-turns-at-lagging.md) | Fixed |
 | 2980 | [A mark on a locked key destroyed its fence](2980-mark-destroys-a-fence.md) | Fixed |
+| 3000 | [A full group stops new events at the other groups of its node](3000-full-group-stops-its-neighbours.md) | Fixed |
+| 3020 | [A replica that has missed a seal can hold more facts than its bound](3020-replica-that-missed-a-seal-passes-its-bound.md) | **Open** |
+| 3021 | [After a forced recovery, an idle cart reads as lost](3021-idle-cart-reads-as-lost.md) | **Open** |
+| 3022 | [A call is given up early after a forced recovery and a merge](3022-call-given-up-early-after-a-recovery-and-a-merge.md) | **Open** |
