@@ -64,10 +64,15 @@ A machine's nodes share a clock, so they agree with no message, and their packet
 - **The price:** a lightly loaded cluster answers an add in 10 ms and not 5. `batch_ms = 1` brings back the old behaviour.
 - **The interval is not 2 ms.** With that, `/proc/stat` gave from 0.4 to 5.9 busy cores for machines that all used about 1.9, because the system's tick always fell inside the burst or always outside. Every operator's graphs would have been wrong.
 
-With the rule itself and its first bound, six machines took 13.2 cores at 12,000 a second, and an add's p99 was 12 ms. In a second run one cell was under that bound, and they took 15.4. The final code was not run at that load.
+With the rule itself and its first bound, six machines took 13.2 cores at 12,000 a second, and 15.4 in a run in which one cell was under that bound. The final rule ran twice on another six, and then 0.6.0 twice.
+
+| At 12,000 a second | Cores of all six | Add: median, p99, ms | A checkout's median |
+| --- | --- | --- | --- |
+| `5e352f38` | 20.9, 20.8 | 5, 7 to 8 | 22 |
+| `8e2f02c2` | **14.8, 14.9** | 9 to 10, 12 to 13 | 37 to 38 |
 
 ## When the tunnel is full
-On another thirty machines, five had tunnels that were about 90% busy, and [the first runs of full length missed](where-the-time-goes.md#the-first-try). These are one run each of 30 s at 2,000,000 a second, with the medians over the generators.
+On another thirty machines, the slowest had tunnels that were about 90% busy, and [the first runs of full length missed](where-the-time-goes.md#the-first-try). These are one run each of 30 s at 2,000,000 a second, with the medians over the generators.
 
 | | A ping on four slow machines, ms | Add: median, p99 | Stock read | Checkout |
 | --- | --- | --- | --- | --- |
@@ -75,7 +80,7 @@ On another thirty machines, five had tunnels that were about 90% busy, and [the 
 | That, and clients write every 2 ms | 9 to 12 | 26, 53 | 20, 120 | 140, 334 |
 | **3 ms, a sync waits, and hubs write every 6 ms and not 3.6** | 6 to 8 | 29, 48 | 22, 43 | 164, 227 |
 
-So from a round trip of 6 ms, the interval is 3 ms and a finished sync waits for its end. Hubs always wait 200 µs for each other hub, and not 125. The three were not timed apart on thirty machines.
+So from a round trip of 6 ms, the interval is 3 ms and a finished sync waits for its end. Hubs always wait 200 µs for each other hub, and not 125. The three were not timed apart on thirty machines. The last run also had no limit on admissions, which the first had not reached.
 
 ## Not kept
 | | Why |

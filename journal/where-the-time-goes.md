@@ -353,10 +353,10 @@ These had 18 generators and 100 million carts. Their summaries were deleted by m
 | `b0865062`, with intervals of 2 ms | 11 of 18 | 20 to 36; 32 to 131 | 115 to 171; 184 to 2,130 |
 | The same again | 12 of 18 | 24 to 39; 40 to 1,278 | 137 to 193; 213 to 1,540 |
 
-**So the new build was no better, and its checkouts' tail was worse.** On five machines the tunnel's thread was about 90% busy, and a ping took 9 to 13 ms. Two things followed.
+**So the new build was no better, and its checkouts' tail was worse.** On the slowest machines the tunnel's thread was about 90% busy, and a ping took 9 to 13 ms. Two things followed.
 - Longer intervals [give the tunnel room](aligned-iterations.md#when-the-tunnel-is-full).
 - The checkouts of 2 s are probably handovers. A replica on such a machine is judged to lag, and since 0.7.0 [holds its group's calls back](bugs/2784-handover-holds-back-all-calls.md) for up to 2 s before it gives the group up. **That is not fixed.**
-  We first blamed the new limit on admissions. A scratch build showed that it was never set, and the tail stayed with it turned off, in a run whose logs had such handovers.
+  We first blamed the new limit on admissions. A scratch build logged no limit at all, and the tail stayed with it turned off, in a run whose logs had such handovers.
 
 ### The second try
 This is `8e2f02c2`, on other machines. `5e352f38` was not run on them, **so we cannot say that it would have missed.** The first run had 16 generators, and the others 18.
@@ -390,6 +390,6 @@ This count leaves out the tunnel's other two stages, which take about 20 µs mor
 | An add's median of 20 ms, and a checkout's of 66 | 23, and 131 to 139 | A hop takes about 5 ms, in the tunnel's queue or in the wait for an iteration, and [less of one is more of the other](aligned-iterations.md#options). A checkout has 18 hops and 6 syncs |
 | 45 µs a request | 51 to 56; 42 at 3,000,000/s | Going from 2,000,000 to 3,000,000 a second cost only 20 to 24 µs for each further request. The rest is for iterations, links and the tunnel, whatever they carry |
 | 3,000,000 a second | Missed once | Not known |
-| A light load on 9 cores | 13 of six machines' 48, from 19 | The tunnel takes half of that. Intervals of 4 ms gave 10, and an add's p99 was then 22 ms |
+| A light load on 9 cores | 15 of six machines' 48, where `5e352f38` took 21 | The tunnel takes half of that. On quicker machines, intervals of 4 ms gave 10, and an add's p99 was then 22 ms |
 
 **The cut of a zone was not run again.**
