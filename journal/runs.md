@@ -8,7 +8,7 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 | `.ci/run` | 8e2f02c2 | Failed, in four of 3,634 tests, all of the simulator. Changes of timing had put a planted bug and a path out of its reach, left a failure that would not shrink, and made one more seed of [bug 2920](bugs/2920-backlog-outlasts-its-cause.md) last. That seed is now expected to fail. |
 | `.ci/run` | 4421aafc | Passed in 995 s, with 3,635 tests. |
 
-**`verify/check` ran only in part:** 12 of its 103 runs, on 4421aafc, with fresh seeds. The first six ran beside `.ci/run`. The testers' scripts of earlier bugs were not run again, but for those of the bugs that were fixed.
+**`verify/check` ran only in part:** 13 of its 103 runs, on 4421aafc, with fresh seeds. The first six ran beside `.ci/run`. The testers' scripts of earlier bugs were not run again, but for those of the bugs that were fixed.
 
 ```text
 recuts-stuck           seed 8177     117 s  held         attempts: 57215
@@ -23,6 +23,7 @@ last-release-up        seed 8397      92 s  held         attempts: 39841
 recovery               seed 8326     123 s  held         attempts: 66416
 doubts                 seed 8369     156 s  held         attempts: 76205
 last-release-backup    seed 8399     162 s  held
+restores               seed 8386     230 s  held
 ```
 
 ## 0.7.0
